@@ -43,3 +43,25 @@ A caller without a credential must not learn which namespaces exist, so it gets 
 
 Netty closes the connection when a header block exceeds the limit by a quarter, because it can no longer keep its HPACK state. Go's limit is 16 MiB, but a partial header block is in no budget
 and needs no credential, so the limit here is 64 KiB.
+
+## Values
+
+Kubernetes accepts a Secret with 1 MiB of data, which exceeds 1 MiB with its metadata. The value limit is now the request limit less 16 KiB. Dropping it altogether was the first idea,
+and would have lost data: a value that just fits a put does not fit the import request of a restore.
+
+Changing the constant alone would have lost data too. The backup writer adds an entry to its block and then tests the size, so a block could exceed the reader's limit, and the file would be refused
+on the day of the restore. Fixing the writer would leave that hole in every 0.3.0 client. The reader accepts such blocks instead, and imports the last entry separately.
+
+## History
+
+`make-mirror` lists a prefix at a chosen revision, copies it, and only then watches from that revision. With a slow destination, 16 MiB of writes had removed it.
+
+| Option | Verdict |
+|---|---|
+| Keep 5 minutes of history everywhere, as etcd does | Checkpoints and state transfers contain the history, so every busy namespace would pay. |
+| A setting | The default would still fail. |
+| Pin any read at an explicit revision | Every later page of a native list has one. |
+| The etcd API marks a Range over several keys at a chosen revision, and that pins it for 5 minutes | Chosen. It also gives Kubernetes' continue tokens the lifetime that it documents. |
+
+kube-apiserver compacts to a revision that it saw one interval earlier, and logged an error whenever the automatic compaction was ahead. etcd fails only behind another client's compaction.
+No new state was needed to tell the two apart: the start of the deletion summary already moves only with a client's compaction.

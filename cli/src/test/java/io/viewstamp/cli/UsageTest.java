@@ -140,7 +140,7 @@ class UsageTest {
     void oversizedValueOnStandardInputIsRefused() {
         input = "x".repeat(Limits.MAX_VALUE_BYTES + 1);
 
-        assertUsageError(runCommand("put", "a", "--value-file", "-"), "limit of 1048576 bytes");
+        assertUsageError(runCommand("put", "a", "--value-file", "-"), "limit of 1556480 bytes");
     }
 
     @Test

@@ -78,6 +78,9 @@ public final class FeatureLevel {
     /** The progress of reservation timers is logged, so a view change does not restart them. */
     public static final int TIMER_PROGRESS = 3;
 
+    /** A client's compaction succeeds although an automatic one has passed its revision. */
+    public static final int OVERTAKEN_COMPACTIONS = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node or client of {@code ownLevel} works: that of the previous release. */

@@ -5,8 +5,11 @@ public final class Limits {
     public static final int PROTOCOL_VERSION = 1;
 
     public static final int MAX_KEY_BYTES = 4 * 1024;
-    public static final int MAX_VALUE_BYTES = 1024 * 1024;
     public static final int MAX_REQUEST_BYTES = 1536 * 1024;
+
+    /** Leaves room for the key and the other fields of any request that carries one value, such as that of a restore. */
+    public static final int MAX_VALUE_BYTES = MAX_REQUEST_BYTES - 16 * 1024;
+
     public static final int MAX_TXN_OPERATIONS = 128;
 
     public static final long MIN_SESSION_TTL_MILLIS = 500;

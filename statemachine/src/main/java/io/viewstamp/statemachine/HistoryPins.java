@@ -114,6 +114,9 @@ public final class HistoryPins {
     /** Moves the pin of a listing in key order from the page that was just read to the next, if there is one. */
     public void onPageRead(RangeRequest request, RangeResponse page) {
         if (request.getRevision() != 0) {
+            if (request.getPinRevision()) {
+                addUnownedPin(request.getRevision(), options.maxHistoryAgeMillis());
+            }
             ByteString bound = request.getDescending() ? request.getRangeEnd() : request.getKey();
             NextPage owner = new NextPage(request.getRevision(), bound.hashCode());
             if (!page.getMore() && pinsByOwner.containsKey(owner)) {

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.FailureCode;
 
 /** The checks of single values from which the validation of requests is composed. */
@@ -10,6 +11,15 @@ public final class RequestChecks {
         if (value > limit) {
             throw new RequestException(
                     FailureCode.LIMIT_EXCEEDED, name + " is " + value + ", above the limit of " + limit);
+        }
+    }
+
+    public static void checkSize(String name, long sizeBytes, long maxBytes) {
+        if (sizeBytes > maxBytes) {
+            throw new RequestException(
+                    FailureCode.LIMIT_EXCEEDED,
+                    FailureReason.REQUEST_TOO_LARGE,
+                    name + " size in bytes is " + sizeBytes + ", above the limit of " + maxBytes);
         }
     }
 

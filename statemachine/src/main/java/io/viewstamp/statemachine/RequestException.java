@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 
@@ -11,6 +12,10 @@ public final class RequestException extends RuntimeException {
 
     public RequestException(FailureCode code, String message) {
         this(Failure.newBuilder().setCode(code).setMessage(message).build());
+    }
+
+    public RequestException(FailureCode code, FailureReason reason, String message) {
+        this(Failure.newBuilder().setCode(code).setReason(reason).setMessage(message).build());
     }
 
     public RequestException(Failure failure) {

@@ -1,5 +1,6 @@
 package io.viewstamp.etcd.call;
 
+import io.viewstamp.protocol.FailureReason;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -124,11 +125,11 @@ public final class EtcdErrors {
             case ALREADY_EXISTS -> describeError(Status.FAILED_PRECONDITION, "lease already exists");
             case NOT_FOUND -> KEY_NOT_FOUND;
             case INVALID_ARGUMENT ->
-                message.startsWith("duplicate key")
+                failure.getReason() == FailureReason.DUPLICATE_KEY
                         ? describeError(Status.INVALID_ARGUMENT, "duplicate key given in txn request")
                         : Status.INVALID_ARGUMENT.withDescription(message);
             case LIMIT_EXCEEDED ->
-                message.contains("size in bytes") || message.startsWith("request of")
+                failure.getReason() == FailureReason.REQUEST_TOO_LARGE
                         ? REQUEST_TOO_LARGE
                         : Status.RESOURCE_EXHAUSTED.withDescription(message);
             case PERMISSION_DENIED -> PERMISSION_DENIED;

@@ -6,6 +6,7 @@ import static io.viewstamp.statemachine.commands.KeyRequestValidator.validatePut
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateTxn;
 import static io.viewstamp.statemachine.keys.TxnOperations.containsOperation;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
@@ -79,12 +80,20 @@ final class KeyCommands implements CommandHandler {
                                             Transaction.resolveSessionId(state, operation.getPut())));
                             result.setTxn(response);
                         });
-            case COMPACT -> {
-                state.keys.compact(command.getCompact().getRevision());
-                state.keys.deletions.discardBefore(state.keys.getCompactRevision());
-            }
+            case COMPACT -> compactHistory(state, command.getCompact().getRevision());
             default -> throw CommandHandler.newForeignCommandException(command);
         }
+    }
+
+    /** Only a client's compaction moves the start of the deletion summary, which therefore tells it from an automatic one. */
+    private static void compactHistory(NamespaceState state, long revision) {
+        boolean isOvertaken = state.hasFeatureLevel(FeatureLevel.OVERTAKEN_COMPACTIONS)
+                && revision > state.keys.deletions.getStartRevision()
+                && revision <= state.keys.getCompactRevision();
+        if (!isOvertaken) {
+            state.keys.compact(revision);
+        }
+        state.keys.deletions.discardBefore(revision);
     }
 
     @Override

@@ -2,9 +2,13 @@ package io.viewstamp.statemachine.commands;
 
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import static io.viewstamp.statemachine.RequestChecks.checkLimit;
+import static io.viewstamp.statemachine.RequestChecks.checkSize;
 import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 import static io.viewstamp.statemachine.elections.ElectionRequestValidator.validateElectionName;
 
+import io.viewstamp.protocol.FailureReason;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.statemachine.RequestException;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
@@ -38,7 +42,7 @@ public final class KeyRequestValidator {
 
     public static void validateKeyAndValue(int keyBytes, ByteString value) {
         validateKeyRange(keyBytes, 0);
-        checkLimit("value size in bytes", value.size(), Limits.MAX_VALUE_BYTES);
+        checkSize("value", value.size(), Limits.MAX_VALUE_BYTES);
     }
 
     public static void validateKeyRange(ByteString key, ByteString rangeEnd) {
@@ -50,8 +54,8 @@ public final class KeyRequestValidator {
             throw newInvalidArgument("key is empty");
         }
         // The next page starts at the last key followed by a zero byte.
-        checkLimit("key size in bytes", keyBytes, Limits.MAX_KEY_BYTES + (rangeEndBytes == 0 ? 0 : 1));
-        checkLimit("range_end size in bytes", rangeEndBytes, Limits.MAX_KEY_BYTES + 1);
+        checkSize("key", keyBytes, Limits.MAX_KEY_BYTES + (rangeEndBytes == 0 ? 0 : 1));
+        checkSize("range_end", rangeEndBytes, Limits.MAX_KEY_BYTES + 1);
     }
 
     public static void validateRange(RangeRequest request) {
@@ -108,7 +112,7 @@ public final class KeyRequestValidator {
             List<Mutation> added = validateOperation(operation);
             for (Mutation earlier : mutations) {
                 if (added.stream().anyMatch(earlier::conflictsWith)) {
-                    throw newInvalidArgument("duplicate key: the transaction puts a key that it also puts or deletes");
+                    throw new RequestException(FailureCode.INVALID_ARGUMENT, FailureReason.DUPLICATE_KEY, "duplicate key: the transaction puts a key that it also puts or deletes");
                 }
             }
             mutations.addAll(added);

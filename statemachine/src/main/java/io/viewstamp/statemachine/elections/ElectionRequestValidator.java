@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.elections;
 
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import static io.viewstamp.statemachine.RequestChecks.checkLimit;
+import static io.viewstamp.statemachine.RequestChecks.checkSize;
 
 import com.google.protobuf.ByteString;
 
@@ -18,6 +19,6 @@ public final class ElectionRequestValidator {
     }
 
     public static void validateCandidateValue(ByteString value) {
-        checkLimit("value size in bytes", value.size(), MAX_CANDIDATE_VALUE_BYTES);
+        checkSize("value", value.size(), MAX_CANDIDATE_VALUE_BYTES);
     }
 }

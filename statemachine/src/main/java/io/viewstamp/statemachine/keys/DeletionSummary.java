@@ -56,6 +56,10 @@ public final class DeletionSummary {
     /** No earlier revision is described; 0 until {@link #startRecording}. */
     private long startRevision;
 
+    public long getStartRevision() {
+        return startRevision;
+    }
+
     public void startRecording(long nextRevision) {
         if (startRevision == 0) {
             startRevision = nextRevision;

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.serving;
 
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import static io.viewstamp.statemachine.RequestChecks.checkLimit;
+import static io.viewstamp.statemachine.RequestChecks.checkSize;
 import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateKeyAndValue;
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateKeyRange;
@@ -45,7 +46,7 @@ final class RequestValidator {
         // The numbers around a command differ between its attempts, which must all get the same verdict.
         int sizeBytes =
                 request.hasWrite() ? request.getWrite().getCommand().getSerializedSize() : request.getSerializedSize();
-        checkLimit("request size in bytes", sizeBytes, Limits.MAX_REQUEST_BYTES);
+        checkSize("request", sizeBytes, Limits.MAX_REQUEST_BYTES);
         switch (request.getBodyCase()) {
             case WRITE -> validateWrite(request.getWrite(), caller);
             case RANGE -> validateRange(request.getRange());

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.keys;
 
 import static io.viewstamp.statemachine.Requests.delete;
+import static io.viewstamp.statemachine.Requests.compact;
 import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.read;
 import static io.viewstamp.statemachine.Requests.selectRange;
@@ -90,6 +91,27 @@ class HistoryRetentionTest {
             assertThat(readPage(request).getKeyValuesList()).hasSize(5).allMatch(entry -> entry.getVersion() == 2);
         }
         assertHistoryIsUnpinnedAfter(6000);
+    }
+
+    @Test
+    void listingAtAChosenRevisionKeepsItForTheMaximumAge() {
+        RangeRequest.Builder request = selectRange("k", "k001").setRevision(group.primary.getInfo().getRevision());
+        assertThat(readPage(request.clone().setPinRevision(true)).getMore()).isFalse();
+        overwriteKeys(290_000);
+        assertThat(readPage(request).getKeyValues(0).getVersion()).isEqualTo(1);
+        assertHistoryIsUnpinnedAfter(20_000);
+    }
+
+    @Test
+    void compactionFailsOnlyBehindThatOfAClient() {
+        long revision = group.primary.getInfo().getCompactRevision() - 10;
+
+        group.execute(compact(revision));
+
+        assertThat(group.primary.getInfo().getCompactRevision()).isEqualTo(revision + 10);
+        assertThat(group.getFailureCode(compact(revision))).isEqualTo(FailureCode.COMPACTED);
+        assertThat(group.getFailureCode(compact(revision - 1))).isEqualTo(FailureCode.COMPACTED);
+        group.execute(compact(revision + 10));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.viewstamp.client.core.runtime;
 
+import io.viewstamp.protocol.FailureReason;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
@@ -52,6 +53,6 @@ public final class Failures {
                 ? null
                 : create(
                         FailureCode.LIMIT_EXCEEDED,
-                        "request of " + sizeBytes + " bytes exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+                        "request of " + sizeBytes + " bytes exceeds the limit of " + MAX_BODY_BYTES + " bytes").toBuilder().setReason(FailureReason.REQUEST_TOO_LARGE).build();
     }
 }

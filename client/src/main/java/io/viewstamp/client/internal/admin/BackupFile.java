@@ -1,5 +1,6 @@
 package io.viewstamp.client.internal.admin;
 
+import java.util.List;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.Entry;
@@ -42,8 +43,10 @@ final class BackupFile {
             ByteBuffer.wrap("VSBACKUP".getBytes(StandardCharsets.US_ASCII)).getLong();
     private static final int VERSION = 2;
 
-    /** A block of this size plus the largest entry still fits one request. */
+    /** A block ends with the entry that takes it to this size. */
     private static final int TARGET_BLOCK_BYTES = 256 * 1024;
+
+    private static final int MAX_BLOCK_BYTES = TARGET_BLOCK_BYTES + Limits.MAX_REQUEST_BYTES;
 
     /** Bounds the framing of an entry inside a block. */
     private static final int ENTRY_FRAMING_BYTES = 8;
@@ -70,7 +73,7 @@ final class BackupFile {
             while (true) {
                 int blockBytes = input.readInt();
                 require(
-                        blockBytes >= 0 && blockBytes <= Limits.MAX_REQUEST_BYTES,
+                        blockBytes >= 0 && blockBytes <= MAX_BLOCK_BYTES,
                         file,
                         "has the invalid block length " + blockBytes);
                 byte[] bytes = new byte[blockBytes];
@@ -83,17 +86,29 @@ final class BackupFile {
                     require(unchecked.read() < 0, file, "has data after its trailer");
                     return new Summary(BackupSource.parseFrom(source), progress);
                 }
-                ImportRequest block = ImportRequest.parseFrom(bytes);
-                for (KeyValue keyValue : block.getKeyValuesList()) {
-                    progress = addEntry(progress, keyValue);
+                for (ImportRequest part : splitBlock(ImportRequest.parseFrom(bytes))) {
+                    for (KeyValue keyValue : part.getKeyValuesList()) {
+                        progress = addEntry(progress, keyValue);
+                    }
+                    consumer.accept(part, progress);
                 }
-                consumer.accept(block, progress);
             }
         } catch (EOFException e) {
             throw createInvalidFileError(file, "is truncated");
         } catch (InvalidProtocolBufferException e) {
             throw createInvalidFileError(file, "has a malformed block: " + e.getMessage());
         }
+    }
+
+    /** Returns parts that each fit one request. Only the last entry of a block can be large. */
+    private static List<ImportRequest> splitBlock(ImportRequest block) {
+        int lastIndex = block.getKeyValuesCount() - 1;
+        if (block.getSerializedSize() <= Limits.MAX_VALUE_BYTES || lastIndex <= 0) {
+            return List.of(block);
+        }
+        return List.of(
+                block.toBuilder().removeKeyValues(lastIndex).build(),
+                ImportRequest.newBuilder().addKeyValues(block.getKeyValues(lastIndex)).build());
     }
 
     private static BackupProgress addEntry(BackupProgress progress, KeyValue keyValue) {

@@ -3,6 +3,7 @@ package io.viewstamp.testkit.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.AdminRequest;
@@ -68,6 +69,23 @@ class BackupCommandsTest {
                     cli.run("restore --all --skip-existing --timeout 2s " + directory.resolve("all"));
             assertThat(restore.exitCode()).as(restore.error()).isIn(3, 4);
         }
+    }
+
+    @Test
+    void largestEntryBehindAnAlmostFullBlockIsRestored() {
+        cli.run("namespace create large").getText();
+        Namespace source = cluster.getClient().getNamespace("large");
+        String largestKey = "b".repeat(Limits.MAX_KEY_BYTES);
+        source.put("a", "x".repeat(250_000));
+        source.put(largestKey, "y".repeat(Limits.MAX_VALUE_BYTES));
+        source.put("c", "z");
+
+        cli.run("backup -n large " + directory.resolve("large.backup")).getText();
+        cli.run("restore -n large-copy " + directory.resolve("large.backup")).getText();
+
+        Namespace copy = cluster.getClient().getNamespace("large-copy");
+        assertThat(List.of("a", largestKey, "c"))
+                .allMatch(key -> copy.get(key).orElseThrow().value().equals(source.get(key).orElseThrow().value()));
     }
 
     @Test
