@@ -1,7 +1,7 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 
 /** The checks of single values from which the validation of requests is composed. */
 public final class RequestChecks {

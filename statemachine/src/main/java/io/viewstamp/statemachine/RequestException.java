@@ -1,8 +1,8 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 
 /** Ends a request with a typed failure. Whoever throws it has changed no state, or the change is rolled back. */
 public final class RequestException extends RuntimeException {
@@ -15,7 +15,11 @@ public final class RequestException extends RuntimeException {
     }
 
     public RequestException(FailureCode code, FailureReason reason, String message) {
-        this(Failure.newBuilder().setCode(code).setReason(reason).setMessage(message).build());
+        this(Failure.newBuilder()
+                .setCode(code)
+                .setReason(reason)
+                .setMessage(message)
+                .build());
     }
 
     public RequestException(Failure failure) {

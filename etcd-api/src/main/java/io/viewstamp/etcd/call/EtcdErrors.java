@@ -1,6 +1,5 @@
 package io.viewstamp.etcd.call;
 
-import io.viewstamp.protocol.FailureReason;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -10,6 +9,7 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.ResourceBudget;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;

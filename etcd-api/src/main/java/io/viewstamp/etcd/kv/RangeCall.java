@@ -56,7 +56,8 @@ public final class RangeCall {
 
     public CompletableFuture<Etcd.RangeResponse> readRange() {
         // A client that lists at a chosen revision, as make-mirror does, may watch from it minutes later.
-        boolean pinsRevision = request.getRevision() != 0 && !request.getRangeEnd().isEmpty();
+        boolean pinsRevision =
+                request.getRevision() != 0 && !request.getRangeEnd().isEmpty();
         return readPage(request.toBuilder().setPinRevision(pinsRevision)).thenCompose(page -> {
             response.setHeader(keyspace.createHeader(page.getRevision())).setCount(page.getCount());
             addKeys(page, response);

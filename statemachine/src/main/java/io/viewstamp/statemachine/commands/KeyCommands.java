@@ -6,10 +6,10 @@ import static io.viewstamp.statemachine.commands.KeyRequestValidator.validatePut
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateTxn;
 import static io.viewstamp.statemachine.keys.TxnOperations.containsOperation;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;

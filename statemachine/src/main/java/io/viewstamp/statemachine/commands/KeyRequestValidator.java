@@ -6,17 +6,17 @@ import static io.viewstamp.statemachine.RequestChecks.checkSize;
 import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 import static io.viewstamp.statemachine.elections.ElectionRequestValidator.validateElectionName;
 
-import io.viewstamp.protocol.FailureReason;
-import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.statemachine.RequestException;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.keys.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +112,10 @@ public final class KeyRequestValidator {
             List<Mutation> added = validateOperation(operation);
             for (Mutation earlier : mutations) {
                 if (added.stream().anyMatch(earlier::conflictsWith)) {
-                    throw new RequestException(FailureCode.INVALID_ARGUMENT, FailureReason.DUPLICATE_KEY, "duplicate key: the transaction puts a key that it also puts or deletes");
+                    throw new RequestException(
+                            FailureCode.INVALID_ARGUMENT,
+                            FailureReason.DUPLICATE_KEY,
+                            "duplicate key: the transaction puts a key that it also puts or deletes");
                 }
             }
             mutations.addAll(added);

@@ -1,7 +1,6 @@
 package io.viewstamp.statemachine.elections;
 
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
-import static io.viewstamp.statemachine.RequestChecks.checkLimit;
 import static io.viewstamp.statemachine.RequestChecks.checkSize;
 
 import com.google.protobuf.ByteString;

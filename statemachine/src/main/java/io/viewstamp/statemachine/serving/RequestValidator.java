@@ -1,7 +1,6 @@
 package io.viewstamp.statemachine.serving;
 
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
-import static io.viewstamp.statemachine.RequestChecks.checkLimit;
 import static io.viewstamp.statemachine.RequestChecks.checkSize;
 import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateKeyAndValue;

@@ -1,7 +1,7 @@
 package io.viewstamp.statemachine.keys;
 
-import static io.viewstamp.statemachine.Requests.delete;
 import static io.viewstamp.statemachine.Requests.compact;
+import static io.viewstamp.statemachine.Requests.delete;
 import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.read;
 import static io.viewstamp.statemachine.Requests.selectRange;
@@ -95,7 +95,8 @@ class HistoryRetentionTest {
 
     @Test
     void listingAtAChosenRevisionKeepsItForTheMaximumAge() {
-        RangeRequest.Builder request = selectRange("k", "k001").setRevision(group.primary.getInfo().getRevision());
+        RangeRequest.Builder request =
+                selectRange("k", "k001").setRevision(group.primary.getInfo().getRevision());
         assertThat(readPage(request.clone().setPinRevision(true)).getMore()).isFalse();
         overwriteKeys(290_000);
         assertThat(readPage(request).getKeyValues(0).getVersion()).isEqualTo(1);
@@ -104,6 +105,7 @@ class HistoryRetentionTest {
 
     @Test
     void compactionFailsOnlyBehindThatOfAClient() {
+        overwriteKeys(6000);
         long revision = group.primary.getInfo().getCompactRevision() - 10;
 
         group.execute(compact(revision));

@@ -1,10 +1,10 @@
 package io.viewstamp.client.core.runtime;
 
-import io.viewstamp.protocol.FailureReason;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Limits;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,10 @@ public final class Failures {
         return sizeBytes <= MAX_BODY_BYTES
                 ? null
                 : create(
-                        FailureCode.LIMIT_EXCEEDED,
-                        "request of " + sizeBytes + " bytes exceeds the limit of " + MAX_BODY_BYTES + " bytes").toBuilder().setReason(FailureReason.REQUEST_TOO_LARGE).build();
+                                FailureCode.LIMIT_EXCEEDED,
+                                "request of " + sizeBytes + " bytes exceeds the limit of " + MAX_BODY_BYTES + " bytes")
+                        .toBuilder()
+                        .setReason(FailureReason.REQUEST_TOO_LARGE)
+                        .build();
     }
 }

@@ -1,6 +1,5 @@
 package io.viewstamp.client.internal.admin;
 
-import java.util.List;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.Entry;
@@ -21,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -108,7 +108,9 @@ final class BackupFile {
         }
         return List.of(
                 block.toBuilder().removeKeyValues(lastIndex).build(),
-                ImportRequest.newBuilder().addKeyValues(block.getKeyValues(lastIndex)).build());
+                ImportRequest.newBuilder()
+                        .addKeyValues(block.getKeyValues(lastIndex))
+                        .build());
     }
 
     private static BackupProgress addEntry(BackupProgress progress, KeyValue keyValue) {

@@ -3,11 +3,11 @@ package io.viewstamp.testkit.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewstamp.protocol.Limits;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -85,7 +85,10 @@ class BackupCommandsTest {
 
         Namespace copy = cluster.getClient().getNamespace("large-copy");
         assertThat(List.of("a", largestKey, "c"))
-                .allMatch(key -> copy.get(key).orElseThrow().value().equals(source.get(key).orElseThrow().value()));
+                .allMatch(key -> copy.get(key)
+                        .orElseThrow()
+                        .value()
+                        .equals(source.get(key).orElseThrow().value()));
     }
 
     @Test
