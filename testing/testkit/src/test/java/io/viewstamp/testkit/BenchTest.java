@@ -63,6 +63,31 @@ class BenchTest {
     }
 
     @Test
+    void fleetReportsRoutersASickNodeAndAnOverload() throws IOException {
+        Path workload = Files.writeString(directory.resolve("workload.json"), """
+                {"base": "fleet-small", "node_count": 3, "server_core_count": 0, "five_member_namespace_count": 0,
+                 "data_bytes": 100000000, "session_ttl_millis": 30000, "timeout_millis": 30000,
+                 "shard_changes_per_minute": 1200, "warm_up_seconds": 2, "duration_seconds": 3}
+                """);
+        JsonNode result =
+                bench.runBench(0, workload + " --scale 0.004 --faults sick-node,overload --outage 5s --recovery 1s");
+
+        assertThat(result.get("router_delay_count").asInt()).isPositive();
+        assertThat(result.get("router_delay_p50_ms").asDouble()).isFinite();
+        assertThat(result.at("/sick_node/failover_p99_ms").asDouble()).isPositive();
+        assertThat(result.at("/overload/offered_ops_per_s").asInt()).isPositive();
+        assertThat(result.get("problems")).isEmpty();
+    }
+
+    @Test
+    void runThatCannotCompleteStillPrintsAReport() throws IOException {
+        JsonNode result = bench.runBench(3, "forlane-minimal --start-at 2020-01-01T00:00:00Z");
+
+        assertThat(result.get("problems").toString()).contains("after --start-at");
+        assertThat(result.get("checked_operation_count").asInt()).isPositive();
+    }
+
+    @Test
     void latencyMergesPartsAndSelectsByTimeAndRole() throws IOException {
         String logs = "latency " + writeLog("a", "a.hlog", 300) + " " + writeLog("b", "b.hlog.gz", 40);
         Path status = Files.writeString(directory.resolve("status.json"), """

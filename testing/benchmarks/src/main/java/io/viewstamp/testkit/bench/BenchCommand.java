@@ -12,11 +12,13 @@ import io.viewstamp.testkit.etcd.EtcdDriver;
 import io.viewstamp.testkit.load.Drivers;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.LoadSettings;
+import io.viewstamp.testkit.router.RouterMain;
+import io.viewstamp.testkit.router.RouterPool;
+import io.viewstamp.testkit.router.RouterSettings;
 import io.viewstamp.testkit.stages.StageAttribution;
 import io.viewstamp.testkit.workload.Workload;
 import io.viewstamp.testkit.workload.Workloads;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,8 +50,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "WORKLOAD",
-            description = "forlane, forlane-dense, forlane-third, forlane-small, capacity, capacity-single,"
-                    + " failover-light or a file.")
+            description = "forlane, forlane-dense, forlane-third, forlane-small, fleet, fleet-small, capacity,"
+                    + " capacity-single, failover-light or a file.")
     private String workloadName = "";
 
     @Option(names = "--system", paramLabel = "NAME", description = "The system under test. Default: viewstamp.")
@@ -70,6 +72,12 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
     private long seed = 1;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "F",
+            description = "Multiplies the workload's counts, data and rate, but not its nodes. Default: 1.")
+    private double scale = 1;
 
     @Option(names = "--rate", paramLabel = "R", description = "Operations per second. Replaces a capacity search.")
     private @Nullable Double opsPerSecond;
@@ -209,11 +217,7 @@ public final class BenchCommand implements Callable<Integer> {
                 partitioned,
                 faultOptions.shortTimeouts,
                 earlierBuild))) {
-            try {
-                return runWorkload(workload, cluster, cores);
-            } finally {
-                cluster.getUnexpectedExits().forEach(spec.commandLine().getErr()::println);
-            }
+            return runWorkload(workload, cluster, cores);
         }
     }
 
@@ -241,6 +245,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Workload loadWorkload() {
         Workload workload = Workloads.loadWorkload(workloadName);
+        if (scale != 1) {
+            workload = Workloads.scaleWorkload(workload, scale);
+        }
         if (opsPerSecond != null) {
             workload = workload.withField("ops_per_second", opsPerSecond).withField("capacity_search", false);
         }
@@ -253,9 +260,6 @@ public final class BenchCommand implements Callable<Integer> {
         }
         if (tls || credentialDirectory != null) {
             workload = workload.withField("tls", true);
-        }
-        if (earlierBuildDirectory != null) {
-            workload = workload.withField("omit_instance_ids", true);
         }
         if (!driver.hasShardSets()) {
             workload = workload.withField("shard_set_fraction", 0);
@@ -294,39 +298,62 @@ public final class BenchCommand implements Callable<Integer> {
                 .addField("system", system)
                 .addField("tls", workload.tls())
                 .addField("seed", seed);
-        try (LoadRun run = new LoadRun(createSettings(workload, cluster, cores))) {
-            run.createNamespaces();
-            run.prepareWorkers();
-            Benchmark benchmark = new Benchmark(workload, run, cluster, report);
-            if (workload.capacitySearch()) {
-                benchmark.searchCapacity(cores.countServerCores());
-            } else {
-                benchmark.measureFixedRate(
-                        rateOptions,
-                        faultOptions,
-                        stages && cluster != null ? new StageReporter(run, cluster, logDirectory) : null);
-            }
-            CheckResult verdict = run.finishAndCheck();
-            int exitedNodeCount =
-                    cluster == null ? 0 : cluster.getUnexpectedExits().size();
-            PrintWriter errors = spec.commandLine().getErr();
-            errors.println(verdict);
-            errors.flush();
+        LoadSettings settings = createSettings(workload, cluster, cores);
+        RunOutcome outcome = new RunOutcome();
+        try (LoadRun run = new LoadRun(settings);
+                RouterPool routers = new RouterPool()) {
+            Benchmark benchmark = new Benchmark(workload, run, cluster, routers, report, outcome);
+            outcome.runStep(() -> {
+                run.createNamespaces();
+                run.prepareWorkers();
+                startRouters(routers, settings, run);
+                if (workload.capacitySearch()) {
+                    benchmark.searchCapacity(cores.countServerCores());
+                } else {
+                    benchmark.measureFixedRate(
+                            rateOptions,
+                            faultOptions,
+                            stages && cluster != null ? new StageReporter(run, cluster, logDirectory) : null);
+                }
+                run.finish();
+            });
+            routers.stopRouters();
+            run.killGenerators();
+            CheckResult verdict = run.checkHistory();
             report.addField("expired_session_count", run.getExpiredSessionCount())
                     .addField("failed_watch_count", run.getFailedWatchCount())
-                    .addField("exited_node_count", exitedNodeCount)
-                    .addVerdict(verdict)
-                    .addSummary(
-                            "total expired=%s exited=%s violations=%s",
-                            run.getExpiredSessionCount(), exitedNodeCount, verdict.violationCount())
-                    .print(spec.commandLine().getOut(), json);
+                    .addSummary("total expired=%s", run.getExpiredSessionCount());
+            int exitCode = outcome.finishReport(
+                    report,
+                    verdict,
+                    cluster == null ? List.of() : cluster.getUnexpectedExits(),
+                    spec.commandLine().getErr());
+            report.print(spec.commandLine().getOut(), json);
             if (outputDirectory != null) {
                 run.saveHistory(outputDirectory.resolve("history"));
             }
             if (cluster == null && verdict.isValid()) {
                 run.deleteNamespaces();
             }
-            return verdict.isValid() && exitedNodeCount == 0 ? 0 : 1;
+            return exitCode;
+        }
+    }
+
+    /** The part that has the followed set runs all routers, because their delays need one clock. */
+    private void startRouters(RouterPool routers, LoadSettings settings, LoadRun run) throws IOException {
+        Workload workload = settings.workload();
+        if (workload.routerCount() > 0 && workload.partIndex() == 0) {
+            routers.startRouters(
+                    new RouterSettings(
+                            settings.endpoints(),
+                            settings.credentialDirectory(),
+                            run.getNamespaces().getFirst().name(),
+                            workload.routerCount(),
+                            run.getHistoryDirectory().getPath().toString()),
+                    RouterMain.class,
+                    settings.cores(),
+                    List.of(),
+                    Files.createDirectories(logDirectory));
         }
     }
 }

@@ -2,10 +2,14 @@ package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverAdmin.GroupPosition;
+import io.viewstamp.testkit.history.CompactHistory;
+import io.viewstamp.testkit.load.GrantIntervals;
 import io.viewstamp.testkit.load.LatencyDistribution;
 import io.viewstamp.testkit.load.LatencyLog;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.WindowStatistics;
+import io.viewstamp.testkit.router.RouterDelays;
+import io.viewstamp.testkit.router.RouterPool;
 import io.viewstamp.testkit.stages.StageAttribution;
 import io.viewstamp.testkit.workload.NamespacePlan;
 import io.viewstamp.testkit.workload.Workload;
@@ -35,14 +39,24 @@ final class Benchmark {
     private final Workload workload;
     private final LoadRun run;
     private final Driver.@Nullable Cluster cluster;
+    private final RouterPool routers;
     private final Report report;
+    private final RunOutcome outcome;
 
     /** {@code cluster} is null if the servers run elsewhere. */
-    Benchmark(Workload workload, LoadRun run, Driver.@Nullable Cluster cluster, Report report) {
+    Benchmark(
+            Workload workload,
+            LoadRun run,
+            Driver.@Nullable Cluster cluster,
+            RouterPool routers,
+            Report report,
+            RunOutcome outcome) {
         this.workload = workload;
         this.run = run;
         this.cluster = cluster;
+        this.routers = routers;
         this.report = report;
+        this.outcome = outcome;
     }
 
     /** {@code stageReporter} is null unless the slowest operations are to be attributed. */
@@ -66,8 +80,13 @@ final class Benchmark {
         long endNanos = startNanos + getDurationNanos();
         CpuTimes.Usage cpuUsage = offerRates(startNanos, options.rateFactors);
         GroupChanges groupChanges = GroupChanges.countBetween(before, getGroupPositions());
-        List<FaultSequence.Episode> episodes = runFaults(faultOptions);
-        run.stopLoad();
+        List<FaultSequence.Episode> episodes = new ArrayList<>();
+        outcome.runStep(() -> runFaults(faultOptions, episodes));
+        if (!outcome.runStep(run::stopLoad)) {
+            run.killGenerators();
+        }
+        RouterDelays routerDelays =
+                routers.stopAndReadDelays(run.getHistoryDirectory(), startNanos).orElse(null);
 
         if (options.latencyLog != null) {
             LatencyLog.writeFile(
@@ -80,7 +99,17 @@ final class Benchmark {
         if (workload.shardCount() > 0) {
             report.addLatencies("handoff", window.getHandoffs())
                     .addField("lost_grant_count", window.getLostGrantCount())
-                    .addSummary("handoff p99=%s", window.getHandoffs().getPercentileMillis(99));
+                    .addSummary(
+                            "handoff p99=%s lost=%s",
+                            window.getHandoffs().getPercentileMillis(99), window.getLostGrantCount());
+        }
+        if (workload.shardCount() * workload.shardSetFraction() > 0) {
+            long unownedCount = countUnownedShards(endNanos);
+            report.addField("unowned_shard_count", unownedCount).addSummary("unowned=%s", unownedCount);
+        }
+        if (routerDelays != null) {
+            LatencyDistribution delays = routerDelays.getDelaysBetween(startNanos, endNanos);
+            report.addLatencies("router_delay", delays).addSummary("routers=%s", formatPercentiles(delays));
         }
         if (stageReporter != null) {
             report.addSummary(
@@ -88,23 +117,51 @@ final class Benchmark {
                     stageReporter.reportStages(
                             new StageAttribution.Selection(startNanos, endNanos, placements, false), report));
         }
-        reportFaults(episodes, window.getReadsAndWrites().getPercentileMillis(99), stageReporter);
+        reportFaults(episodes, window.getReadsAndWrites().getPercentileMillis(99), stageReporter, routerDelays);
     }
 
-    private List<FaultSequence.Episode> runFaults(FaultOptions options) throws InterruptedException {
-        List<FaultSequence.Episode> episodes = new ArrayList<>();
+    /** Adds each completed fault to {@code episodes}, so that those before a collapse are reported. */
+    private void runFaults(FaultOptions options, List<FaultSequence.Episode> episodes) throws InterruptedException {
         for (Fault fault : options.listFaults()) {
-            episodes.add(new FaultSequence(run, Objects.requireNonNull(cluster), options).runFault(fault));
+            episodes.add(new FaultSequence(run, Objects.requireNonNull(cluster), options, this::readCpuTimes)
+                    .runFault(fault));
         }
-        return episodes;
+    }
+
+    /** Counts the shards in sets that have no owner at {@code nanos}. */
+    private long countUnownedShards(long nanos) {
+        CompactHistory history = run.openHistory();
+        return run.getNamespaces().parallelStream()
+                .filter(namespace -> namespace.shardSetSize() > 0)
+                .mapToLong(namespace -> namespace.shardSetSize()
+                        - GrantIntervals.collectByElection(history, namespace.name(), nanos, _ -> {})
+                                .entrySet()
+                                .stream()
+                                .filter(entry -> NamespacePlan.isShardElection(entry.getKey())
+                                        && entry.getValue()
+                                                        .firstEntry()
+                                                        .getValue()
+                                                        .invokeNanos()
+                                                <= nanos)
+                                .count())
+                .sum();
+    }
+
+    private CpuTimes readCpuTimes() {
+        return CpuTimes.read(
+                cluster == null ? Duration.ZERO : cluster.getCpuTime(),
+                run.getGeneratorCpuTime().plus(routers.getCpuTime()));
     }
 
     /** A repeated fault gets a number: "kill", "kill_2". */
     private void reportFaults(
-            List<FaultSequence.Episode> episodes, double steadyP99Millis, @Nullable StageReporter stageReporter) {
+            List<FaultSequence.Episode> episodes,
+            double steadyP99Millis,
+            @Nullable StageReporter stageReporter,
+            @Nullable RouterDelays routerDelays) {
         for (FaultSequence.Episode episode : episodes) {
             String name = report.chooseUnusedName(episode.fault().name().toLowerCase(Locale.ROOT));
-            new FaultReport(run, episode, steadyP99Millis).addTo(report, name, stageReporter);
+            new FaultReport(run, episode, steadyP99Millis).addTo(report, name, stageReporter, routerDelays);
         }
     }
 
@@ -174,7 +231,7 @@ final class Benchmark {
 
     /** Divides the measured time into one step for each of {@code rateFactors}. The load already runs at factor 1. */
     private CpuTimes.Usage offerRates(long startNanos, List<Double> rateFactors) throws InterruptedException {
-        CpuTimes cpuStart = CpuTimes.read(cluster, run);
+        CpuTimes cpuStart = readCpuTimes();
         double currentFactor = 1;
         for (int step = 0; step < rateFactors.size(); step++) {
             if (rateFactors.get(step) != currentFactor) {
@@ -184,7 +241,7 @@ final class Benchmark {
             Thread.sleep(Duration.ofNanos(
                     startNanos + getDurationNanos() * (step + 1) / rateFactors.size() - System.nanoTime()));
         }
-        return CpuTimes.read(cluster, run).getUsageSince(cpuStart);
+        return readCpuTimes().getUsageSince(cpuStart);
     }
 
     private long getDurationNanos() {
@@ -217,8 +274,9 @@ final class Benchmark {
     }
 
     /** Leaves out the namespaces of other runs on the same cluster, so that the counts of all parts add up. */
-    private Map<String, GroupPosition> getGroupPositions() {
-        Map<String, GroupPosition> positions = new HashMap<>(run.getAdmin().getGroupPositions());
+    private Map<String, GroupPosition> getGroupPositions() throws InterruptedException {
+        Map<String, GroupPosition> positions = new HashMap<>();
+        outcome.runStep(() -> positions.putAll(run.getAdmin().getGroupPositions()));
         if (workload.partCount() > 1) {
             positions
                     .keySet()

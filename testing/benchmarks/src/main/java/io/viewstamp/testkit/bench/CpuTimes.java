@@ -1,13 +1,10 @@
 package io.viewstamp.testkit.bench;
 
-import io.viewstamp.testkit.driver.Driver;
-import io.viewstamp.testkit.load.LoadRun;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cumulative CPU times at one moment.
@@ -27,11 +24,7 @@ record CpuTimes(long timeNanos, Duration servers, Duration generators, Duration 
         }
     }
 
-    /** {@code cluster} is null if the servers run elsewhere. */
-    static CpuTimes read(Driver.@Nullable Cluster cluster, LoadRun run) {
-        return read(cluster == null ? Duration.ZERO : cluster.getCpuTime(), run.getGeneratorCpuTime());
-    }
-
+    /** {@code servers} is zero if they run elsewhere. */
     static CpuTimes read(Duration servers, Duration generators) {
         try {
             String[] totals =

@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.cluster.PacketFilter;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
 import io.viewstamp.testkit.cluster.ServerProcess;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -16,7 +17,11 @@ enum Fault {
     ROLLING_RESTART,
     RESTART_ALL,
     /** A rolling deploy of all workers, with a {@link #KILL} during it. */
-    DEPLOY;
+    DEPLOY,
+    /** The node runs for only a small part of each period, which is too short for it to be taken for dead. */
+    SICK_NODE,
+    /** The workers offer a multiple of the workload's rate. */
+    OVERLOAD;
 
     /** Throws {@link IllegalArgumentException} for an unknown name. */
     static List<Fault> parseNames(List<String> names) {
@@ -49,6 +54,7 @@ enum Fault {
                 PacketFilter.isolateServer(server);
                 yield PacketFilter::removeRules;
             }
+            case SICK_NODE -> ProcessFaultInjector.startStarving(server);
             default -> throw new IllegalStateException("fault=" + this + " is not the fault of one server");
         };
     }

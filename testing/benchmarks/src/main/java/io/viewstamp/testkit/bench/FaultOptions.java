@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.load.LatencyTimeline;
+import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -13,13 +14,13 @@ final class FaultOptions {
             split = ",",
             description =
                     "Follows the measured time with these, in order: kill, pause, partition, rolling-restart, restart-all,"
-                            + " deploy. 'all' is all but deploy.")
+                            + " deploy, sick-node, overload. 'all' is the first five.")
     private List<String> names = List.of();
 
     @Option(
             names = "--outage",
             paramLabel = "D",
-            description = "How long a node stays killed, paused or partitioned. Default: 12s, which exceeds the TTL.")
+            description = "How long a node's fault or an overload lasts. Default: 12s, which exceeds the TTL.")
     Duration outage = Duration.ofSeconds(12);
 
     @Option(
@@ -27,6 +28,9 @@ final class FaultOptions {
             paramLabel = "D",
             description = "How long to measure once all groups are healthy again. Default: 20s.")
     Duration recovery = Duration.ofSeconds(20);
+
+    @Option(names = "--overload-factor", paramLabel = "F", description = "The multiple of the rate. Default: 3.")
+    double overloadFactor = 3;
 
     @Option(names = "--short-timeouts", description = "Makes ZooKeeper or etcd suspect its leader after 200 ms.")
     boolean shortTimeouts;
@@ -37,6 +41,7 @@ final class FaultOptions {
             throw new IllegalArgumentException(
                     "--outage=" + outage.toMillis() + "ms must cover the failover window of 5s");
         }
+        Workload.checkRange("--overload-factor", overloadFactor, 1, 1000);
         return Fault.parseNames(names);
     }
 }

@@ -5,6 +5,7 @@ import io.viewstamp.testkit.load.LatencyTimeline;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.ShardMovement;
 import io.viewstamp.testkit.load.WindowStatistics;
+import io.viewstamp.testkit.router.RouterDelays;
 import io.viewstamp.testkit.stages.StageAttribution;
 import io.viewstamp.testkit.workload.NamespacePlan;
 import java.time.Instant;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the figures of one {@link FaultSequence.Episode}, after the load has stopped. */
 final class FaultReport {
     private static final double MIN_STEADY_LIMIT_MILLIS = 20;
+    private static final double RECOVERED_LIMIT_MILLIS = 25;
     private static final double GOODPUT_LIMIT_MILLIS = 1000;
 
     private final LoadRun run;
@@ -32,9 +34,24 @@ final class FaultReport {
         steadyLimitMillis = Math.max(MIN_STEADY_LIMIT_MILLIS, 2 * steadyP99Millis);
     }
 
-    void addTo(Report report, String name, @Nullable StageReporter stageReporter) {
+    /** {@code routerDelays} is null if the run has no routers. */
+    void addTo(Report report, String name, @Nullable StageReporter stageReporter, @Nullable RouterDelays routerDelays) {
         switch (episode.fault()) {
             case KILL, PAUSE, PARTITION -> addFailover(stageReporter);
+            case SICK_NODE -> {
+                addFailover(stageReporter);
+                addFigure(
+                        "time_to_recover_s",
+                        "recover_s",
+                        LatencyTimeline.measure(run.openHistory(), times.faultNanos(), times.returnNanos(), _ -> true)
+                                .getSecondsUntilStepsWithin(Math.max(RECOVERED_LIMIT_MILLIS, steadyLimitMillis)));
+            }
+            case OVERLOAD -> {
+                WindowStatistics overload = run.measureWindow(times.faultNanos(), times.returnNanos(), _ -> true);
+                addCount("offered_ops_per_s", "offered", Math.round(overload.getOfferedOpsPerSecond()));
+                addCount("achieved_ops_per_s", "ops", Math.round(overload.getAchievedOpsPerSecond()));
+                addFigure("overload_p99_ms", "p99", overload.getReadsAndWrites().getPercentileMillis(99));
+            }
             case DEPLOY -> {
                 addShardMovement(stageReporter);
                 addFailover(stageReporter);
@@ -45,6 +62,14 @@ final class FaultReport {
         addCount("expired_session_count", "expired", episode.expiredSessionCount());
         WindowStatistics whole = run.measureWindow(times.startNanos(), episode.endNanos(), _ -> true);
         addCount("lost_grant_count", "lost", whole.getLostGrantCount());
+        if (routerDelays != null) {
+            addFigure(
+                    "router_delay_p99_ms",
+                    "routers",
+                    routerDelays
+                            .getDelaysBetween(times.startNanos(), episode.endNanos())
+                            .getPercentileMillis(99));
+        }
         addCount("failed_count", "failed", whole.getFailedCount());
         addCount("view_change_count", "views", episode.groupChanges().viewChangeCount());
         episode.groupChanges().addTo(figures);

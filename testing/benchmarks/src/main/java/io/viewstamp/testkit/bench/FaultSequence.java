@@ -8,6 +8,7 @@ import io.viewstamp.testkit.load.LoadRun;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,18 +37,22 @@ final class FaultSequence {
     private final LoadRun run;
     private final Driver.Cluster cluster;
     private final FaultOptions options;
+    private final Supplier<CpuTimes> cpuReader;
 
-    FaultSequence(LoadRun run, Driver.Cluster cluster, FaultOptions options) {
+    FaultSequence(LoadRun run, Driver.Cluster cluster, FaultOptions options, Supplier<CpuTimes> cpuReader) {
         this.run = run;
         this.cluster = cluster;
         this.options = options;
+        this.cpuReader = cpuReader;
     }
 
-    /** Waits until the cluster is healthy, and returns the placements from the busiest namespace down. */
+    /** Waits until the cluster is healthy, and returns the placements of the used namespaces from the busiest namespace down. */
     static Map<String, Driver.Placement> readPlacements(LoadRun run, Driver.Cluster cluster) {
         Function<String, Driver.Placement> locator = cluster.waitUntilHealthy();
         Map<String, Driver.Placement> placements = new LinkedHashMap<>();
-        run.getNamespaces().forEach(namespace -> placements.put(namespace.name(), locator.apply(namespace.name())));
+        run.getNamespaces().stream()
+                .filter(namespace -> !namespace.users().isEmpty())
+                .forEach(namespace -> placements.put(namespace.name(), locator.apply(namespace.name())));
         return placements;
     }
 
@@ -55,14 +60,15 @@ final class FaultSequence {
         run.refreshCounts();
         long expiredBefore = run.getExpiredSessionCount();
         Map<String, DriverAdmin.GroupPosition> positionsBefore = run.getAdmin().getGroupPositions();
-        CpuTimes cpuBefore = CpuTimes.read(null, run);
+        CpuTimes cpuBefore = cpuReader.get();
         Map<String, Driver.Placement> placements = readPlacements(run, cluster);
         ServerProcess target = placements.values().iterator().next().primary();
         LOG.info("{}; {} leads the busiest namespace", fault.getOptionName(), target.getName());
         Times times = switch (fault) {
-            case KILL, PAUSE, PARTITION -> failTemporarily(fault, target);
+            case KILL, PAUSE, PARTITION, SICK_NODE -> failTemporarily(fault, target);
             case ROLLING_RESTART -> restartOneByOne();
             case RESTART_ALL -> restartAll();
+            case OVERLOAD -> overloadCluster();
             case DEPLOY -> deployWorkers(target);
         };
         Thread.sleep(options.recovery);
@@ -75,7 +81,7 @@ final class FaultSequence {
                 System.nanoTime(),
                 run.getExpiredSessionCount() - expiredBefore,
                 GroupChanges.countBetween(positionsBefore, run.getAdmin().getGroupPositions()),
-                CpuTimes.read(null, run).getUsageSince(cpuBefore));
+                cpuReader.get().getUsageSince(cpuBefore));
     }
 
     private Times failTemporarily(Fault fault, ServerProcess target) throws InterruptedException {
@@ -85,6 +91,15 @@ final class FaultSequence {
         LOG.info("the node returns");
         long returnNanos = System.nanoTime();
         remove.run();
+        return waitUntilHealthy(faultNanos, returnNanos);
+    }
+
+    private Times overloadCluster() throws InterruptedException {
+        long faultNanos = System.nanoTime();
+        run.changeRate(options.overloadFactor);
+        Thread.sleep(options.outage);
+        long returnNanos = System.nanoTime();
+        run.changeRate(1);
         return waitUntilHealthy(faultNanos, returnNanos);
     }
 

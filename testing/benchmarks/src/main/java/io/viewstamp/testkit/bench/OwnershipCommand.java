@@ -59,6 +59,9 @@ final class OwnershipCommand implements Callable<Integer> {
     @Option(names = "--helix-rebalancer", paramLabel = "NAME", description = "WAGED or CRUSHED. Default: WAGED.")
     private HelixController.Rebalancer helixRebalancer = HelixController.Rebalancer.WAGED;
 
+    @Option(names = "--helix-p2p", description = "Lets a leader that steps down notify its successor directly.")
+    private boolean helixPeerMessages;
+
     @Option(
             names = "--server-cores",
             paramLabel = "N",
@@ -148,7 +151,7 @@ final class OwnershipCommand implements Callable<Integer> {
                             launcher.endpoints(),
                             options.getWorkerCount(),
                             1 + helixStandbyCount,
-                            helixRebalancer)
+                            helixRebalancer, helixPeerMessages)
                     : null;
             Report report = new Report()
                     .addField("workload", "ownership")

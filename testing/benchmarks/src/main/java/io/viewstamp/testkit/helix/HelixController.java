@@ -45,13 +45,15 @@ public final class HelixController {
      * The argument of the process.
      *
      * @param replicaCount the leader and its standbys
+     * @param peerMessages a leader that steps down notifies its successor itself. That lowers the median of a deploy,
+     *     but raises its p99, so it is off by default; see journal/experiments/ownership-baseline.md.
      */
     public record Settings(
             OwnershipWorkload workload,
             List<String> endpoints,
             int workerCount,
             int replicaCount,
-            Rebalancer rebalancer) {}
+            Rebalancer rebalancer, boolean peerMessages) {}
 
     private HelixController() {}
 
@@ -91,8 +93,7 @@ public final class HelixController {
         config.setTopologyAwareEnabled(true);
         config.setTopology("/zone/instance");
         config.setFaultZoneType("zone");
-        // A leader that steps down notifies its successor itself, without a round through the controller.
-        config.enableP2PMessage(true);
+        config.enableP2PMessage(settings.peerMessages());
         config.setInstanceCapacityKeys(List.of(LOAD));
         // WAGED scores by the used fraction of the capacity, and assigns nothing that exceeds it.
         long totalWeight = (long) MEAN_WEIGHT * settings.workload().shardCount() * settings.replicaCount();

@@ -68,16 +68,6 @@ final class Candidate {
             scheduleResignation(ownership);
             return;
         }
-        ownership
-                .resign()
-                .handle((_, _) -> {
-                    // This write tests the fence: the checker reports it if it succeeds after the next grant.
-                    if (context.loadRunning) {
-                        ownership.sendFencedPut(LoopContext.UNSCHEDULED, () -> {});
-                    }
-                    campaign();
-                    return (Void) null;
-                })
-                .exceptionally(Futures::exitOnFailure);
+        ownership.resignAndTestFence().thenRun(this::campaign).exceptionally(Futures::exitOnFailure);
     }
 }

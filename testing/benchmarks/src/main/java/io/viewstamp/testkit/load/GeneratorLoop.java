@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 final class GeneratorLoop {
     private static final int CONCURRENT_CONNECTS = 32;
     private static final int CONCURRENT_WATCH_FINISHES = 4096;
-    private static final long INTERVAL_UPDATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long INTERVAL_UPDATE_NANOS =
+            TimeUnit.SECONDS.toNanos(1) / OwnershipTable.REFRESH_STEPS_PER_SECOND;
 
     private final LoopContext context;
     private final Map<Integer, DriverClient> clientsByIndex = new HashMap<>();
@@ -50,6 +51,9 @@ final class GeneratorLoop {
         }
         scheduler = new Scheduler(context, handles, rates.toDoubleArray());
         context.schedule(this::updateIntervals, INTERVAL_UPDATE_NANOS);
+        if (context.workload.shardChangesPerMinute() > 0 && context.workload.partIndex() == 0) {
+            new ShardChurn(context).scheduleResignation();
+        }
     }
 
     /** Runs a step on the loop. Bulk steps cover every {@code shareCount}-th namespace from {@code shareIndex} on. */
@@ -83,7 +87,8 @@ final class GeneratorLoop {
                         .replaceWorkers(Math.round(1e9 * context.workload.deploySeconds())));
             case FINISH_DEPLOY -> deployed;
             case REPORT_COUNTS -> runNow(() -> {});
-            case STOP -> scheduler.stop();
+            case STOP ->
+                scheduler.stop().thenRun(() -> context.ownerships.getGrants().forEach(Ownership::updateInterval));
             case FINISH_WATCHES ->
                 Futures.forEachInWindow(
                                 context.loop, handles.iterator(), CONCURRENT_WATCH_FINISHES, WorkerHandle::finishWatch)
@@ -115,7 +120,7 @@ final class GeneratorLoop {
     }
 
     private void updateIntervals() {
-        context.leaders.forEach(Ownership::updateInterval);
+        context.ownerships.refreshNextIntervals();
         context.schedule(this::updateIntervals, INTERVAL_UPDATE_NANOS);
     }
 }

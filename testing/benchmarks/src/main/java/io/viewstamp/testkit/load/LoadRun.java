@@ -154,13 +154,31 @@ public final class LoadRun implements AutoCloseable {
         runStep(Step.STOP, 0);
     }
 
-    /** Closes the workers, reads every key back and checks the whole history. Every namespace must be serving. */
+    /** Runs {@link #finish}, and checks the whole history. */
     public CheckResult finishAndCheck() throws InterruptedException {
+        finish();
+        return checkHistory();
+    }
+
+    /** Closes the workers and reads every key back. Every namespace must be serving. */
+    public void finish() throws InterruptedException {
         LOG.info("closing the workers");
         runStep(Step.FINISH_WATCHES, 0);
         runStep(Step.DISCONNECT, 0);
         LOG.info("reading every key back");
         runStep(Step.READ_BACK, 0);
+    }
+
+    /** Ends a run that cannot go on. Its history stays valid, and a pending write counts as failed. */
+    public void killGenerators() {
+        generators.forEach(GeneratorProcess::kill);
+    }
+
+    /** Requires that the generators have finished or were killed. */
+    public CheckResult checkHistory() {
+        if (generators.isEmpty()) {
+            return new CheckResult(0, 0, List.of());
+        }
         LOG.info("checking the history");
         return HistoryChecker.checkHistory(openHistory());
     }
@@ -223,7 +241,7 @@ public final class LoadRun implements AutoCloseable {
     public void close() {
         try (historyDirectory;
                 admin) {
-            generators.forEach(GeneratorProcess::kill);
+            killGenerators();
         }
     }
 

@@ -10,8 +10,6 @@ import io.viewstamp.testkit.history.Result;
 import io.viewstamp.testkit.workload.LoadPlan;
 import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +31,7 @@ final class LoopContext {
     final EventLoop loop;
     final CompactHistoryWriter history;
     final SplittableRandom random;
-    /** The current grants. */
-    final List<Ownership> leaders = new ArrayList<>();
+    final OwnershipTable ownerships = new OwnershipTable();
 
     boolean loadRunning;
     boolean closing;

@@ -5,6 +5,7 @@ import static io.viewstamp.testkit.load.GrantRecorder.OPEN;
 import static io.viewstamp.testkit.load.GrantRecorder.RESIGNED;
 
 import io.viewstamp.testkit.driver.DriverSession;
+import io.viewstamp.testkit.workload.NamespacePlan;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -39,7 +40,7 @@ final class Ownership {
             ownership.active = true;
             ownership.recordInterval(grant.getDeadlineNanos(), OPEN);
             if (!handle.isRetired()) {
-                context.leaders.add(ownership);
+                context.ownerships.addGrant(ownership);
             }
             grant.onLost(voluntary -> ownership.endInterval(context.closing ? OPEN : voluntary ? RESIGNED : LOST));
         }
@@ -52,6 +53,10 @@ final class Ownership {
 
     boolean isHeldBy(WorkerHandle worker) {
         return handle == worker;
+    }
+
+    boolean isInShardSet() {
+        return NamespacePlan.isShardElection(election);
     }
 
     String getNamespace() {
@@ -69,9 +74,16 @@ final class Ownership {
         }
     }
 
-    CompletableFuture<Void> resign() {
+    /** Completes normally also if the resignation fails. */
+    CompletableFuture<Void> resignAndTestFence() {
         endInterval(RESIGNED);
-        return grant.resign();
+        return grant.resign().handle((_, _) -> {
+            // The checker reports this write if it succeeds after the next grant.
+            if (context.loadRunning) {
+                sendFencedPut(LoopContext.UNSCHEDULED, () -> {});
+            }
+            return null;
+        });
     }
 
     private void endInterval(String reason) {
@@ -79,7 +91,7 @@ final class Ownership {
             active = false;
             long endNanos = Math.min(System.nanoTime(), grant.getDeadlineNanos());
             recordInterval(endNanos, reason);
-            context.leaders.remove(this);
+            context.ownerships.removeGrant(this);
         }
     }
 

@@ -171,8 +171,8 @@ final class Scheduler {
     private @Nullable Ownership chooseLeader(NamespacePlan namespace) {
         boolean rescaled = namespace.name().equals(rescaledNamespace);
         List<Ownership> leaders = rescaledNamespace.isEmpty()
-                ? context.leaders
-                : context.leaders.stream()
+                ? context.ownerships.getGrants()
+                : context.ownerships.getGrants().stream()
                         .filter(leader -> leader.getNamespace().equals(rescaledNamespace) == rescaled)
                         .toList();
         return namespace.shardCount() == 0 || leaders.isEmpty()

@@ -32,7 +32,7 @@ public final class ShardMovement {
         history.listNamespaces().parallelStream().forEach(namespace -> {
             GrantIntervals.collectByElection(history, namespace, startNanos, _ -> {})
                     .forEach((election, intervals) -> {
-                        if (election.startsWith(NamespacePlan.SHARD_SET + "/")) {
+                        if (NamespacePlan.isShardElection(election)) {
                             movement.addShard(intervals.values());
                         }
                     });

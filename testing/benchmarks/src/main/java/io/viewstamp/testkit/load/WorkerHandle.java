@@ -103,7 +103,10 @@ final class WorkerHandle {
     CompletableFuture<Void> retire() {
         return replaced.thenCompose(_ -> finishWatch()).thenCompose(_ -> {
             retired = true;
-            context.leaders.removeIf(ownership -> ownership.isHeldBy(this));
+            context.ownerships.getGrants().stream()
+                    .filter(ownership -> ownership.isHeldBy(this))
+                    .toList()
+                    .forEach(context.ownerships::removeGrant);
             if (watcher != null) {
                 watcher.stopRestarting();
             }

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.router;
 
+import io.viewstamp.testkit.load.HistoryDirectory;
 import io.viewstamp.testkit.load.JsonArguments;
 import io.viewstamp.testkit.load.ReportingProcess;
 import io.viewstamp.testkit.process.ChildProcesses;
@@ -7,16 +8,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The router processes of a run. Their tables are large, so they share no heap with the workers. */
 public final class RouterPool implements AutoCloseable {
     static final int LOOPS_PER_PROCESS = 2;
 
+    private static final Logger LOG = LoggerFactory.getLogger(RouterPool.class);
     private static final int MIN_ROUTERS_PER_PROCESS = 25;
     private static final int MAX_PROCESS_COUNT = 4;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration DRAIN_TIME = Duration.ofSeconds(2);
 
     private final List<ReportingProcess> processes = new ArrayList<>();
+    private @Nullable RouterSettings startedSettings;
 
     /**
      * Starts the processes, and waits until every router has a table.
@@ -30,6 +38,7 @@ public final class RouterPool implements AutoCloseable {
             List<Integer> cores,
             List<Path> overridingJars,
             Path logDirectory) {
+        startedSettings = settings;
         int processCount = Math.min(MAX_PROCESS_COUNT, Math.ceilDiv(settings.routerCount(), MIN_ROUTERS_PER_PROCESS));
         // The tables survive young collections, which would stop all routers of a process for as long as they copy.
         List<String> jvmOptions = List.of("-XX:+UseZGC", "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
@@ -43,15 +52,36 @@ public final class RouterPool implements AutoCloseable {
                     List.of(JsonArguments.formatArgument(settings.forProcess(index, processCount)))));
             processes.add(new ReportingProcess(command, logDirectory.resolve("routers-" + index + ".log")));
         }
+        LOG.info("connecting {} routers", settings.routerCount());
         processes.forEach(process -> process.waitUntilReady(START_TIMEOUT));
+    }
+
+    /**
+     * Gives the routers time for the last changes, ends them, and reads the delays of the grants from {@code
+     * startNanos} on. The result is empty if none were started.
+     */
+    public Optional<RouterDelays> stopAndReadDelays(HistoryDirectory history, long startNanos)
+            throws InterruptedException {
+        RouterSettings settings = startedSettings;
+        if (settings == null) {
+            return Optional.empty();
+        }
+        Thread.sleep(DRAIN_TIME);
+        stopRouters();
+        return Optional.of(RouterDelays.readHistory(
+                history.openHistory(), settings.namespace(), settings.routerCount(), startNanos));
     }
 
     public Duration getCpuTime() {
         return processes.stream().map(ReportingProcess::getCpuTime).reduce(Duration.ZERO, Duration::plus);
     }
 
+    public void stopRouters() {
+        processes.forEach(ReportingProcess::kill);
+    }
+
     @Override
     public void close() {
-        processes.forEach(ReportingProcess::kill);
+        stopRouters();
     }
 }

@@ -21,18 +21,26 @@ public final class LoadPlan {
     private final Workload workload;
     private final ValueCodec values;
     private final List<NamespacePlan> namespaces = new ArrayList<>();
+    private final String busiestNamespace;
     private int electionCount;
 
     public LoadPlan(Workload workload, long seed, String namespacePrefix) {
         this.workload = workload;
         values = new ValueCodec(workload.valueBytes(), seed);
         addBaseNamespaces(new Random(seed), namespacePrefix);
+        busiestNamespace = namespaces.getFirst().name();
         workload.extraNamespaces().forEach(this::addExtraNamespace);
         retainOwnPart();
+        addIdleNamespaces(namespacePrefix);
     }
 
     public ValueCodec getValues() {
         return values;
+    }
+
+    /** Returns the namespace with the largest shard set, which the routers follow. It belongs to part 0. */
+    public String getBusiestNamespace() {
+        return busiestNamespace;
     }
 
     /** Returns the number of shards outside shard sets, in all parts. */
@@ -40,7 +48,7 @@ public final class LoadPlan {
         return electionCount;
     }
 
-    /** Returns this part's namespaces from the busiest down, followed by the extra ones. */
+    /** Returns this part's namespaces from the busiest down, followed by the extra and the idle ones. */
     public List<NamespacePlan> getNamespaces() {
         return List.copyOf(namespaces);
     }
@@ -84,7 +92,7 @@ public final class LoadPlan {
         int workerCount = workload.workerCount();
         int userTotal = workload.sessionCount() > 0 ? workload.sessionCount() : workerCount * count;
         int[] userCounts = apportion(userTotal, weights, 1, workerCount);
-        int[] shardCounts = apportion(workload.shardCount(), weights, 0, Integer.MAX_VALUE);
+        int[] shardCounts = apportionShards(weights);
         boolean[] watching = chooseWatchingUsers(Arrays.stream(userCounts).sum(), random);
 
         double totalWeight = Arrays.stream(weights).sum();
@@ -92,7 +100,9 @@ public final class LoadPlan {
         for (int i = 0; i < count; i++) {
             List<User> users = new ArrayList<>();
             int watchCount = 0;
-            int shardSetSize = (int) Math.rint(shardCounts[i] * workload.shardSetFraction());
+            int shardSetSize = i == 0 && workload.largestShardSetSize() > 0
+                    ? workload.largestShardSetSize()
+                    : (int) Math.rint(shardCounts[i] * workload.shardSetFraction());
             electionCount += shardCounts[i] - shardSetSize;
             for (List<Candidacy> candidacies : assignCandidacies(shardCounts[i] - shardSetSize, userCounts[i])) {
                 int group = watching[userIndex] ? watchCount++ : -1;
@@ -102,7 +112,7 @@ public final class LoadPlan {
             boolean hasFiveMembers = (i + 1) * fiveMemberCount / count > i * fiveMemberCount / count;
             namespaces.add(new NamespacePlan(
                     prefix + String.format(Locale.ROOT, "%03d", i),
-                    hasFiveMembers ? 5 : workload.nodeCount() < 3 ? 1 : 3,
+                    hasFiveMembers ? 5 : getUsualReplicaCount(),
                     keyCounts[i],
                     Math.max(1, watchCount),
                     global ? count : 1,
@@ -112,6 +122,28 @@ public final class LoadPlan {
                     shardCounts[i],
                     shardSetSize,
                     List.copyOf(users)));
+        }
+    }
+
+    private int[] apportionShards(double[] weights) {
+        if (workload.largestShardSetSize() == 0) {
+            return apportion(workload.shardCount(), weights, 0, Integer.MAX_VALUE);
+        }
+        int firstCount = (int) Math.rint(workload.largestShardSetSize() / workload.shardSetFraction());
+        int[] otherCounts = apportion(
+                workload.shardCount() - firstCount, Arrays.copyOfRange(weights, 1, weights.length), 0, firstCount);
+        return IntStream.concat(IntStream.of(firstCount), Arrays.stream(otherCounts))
+                .toArray();
+    }
+
+    private int getUsualReplicaCount() {
+        return workload.nodeCount() < 3 ? 1 : 3;
+    }
+
+    private void addIdleNamespaces(String prefix) {
+        for (int i = workload.partIndex(); i < workload.idleNamespaceCount(); i += workload.partCount()) {
+            namespaces.add(
+                    new NamespacePlan(prefix + "idle-" + i, getUsualReplicaCount(), 1, 1, 1, 0, 0, 0, 0, 0, List.of()));
         }
     }
 

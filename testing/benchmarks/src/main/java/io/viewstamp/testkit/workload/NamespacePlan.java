@@ -39,6 +39,10 @@ public record NamespacePlan(
         return SHARD_SET + "/" + shard;
     }
 
+    public static boolean isShardElection(String election) {
+        return election.startsWith(SHARD_SET + "/");
+    }
+
     public String formatKey(int keyIndex) {
         return "g" + (keyIndex % groupCount) + "/k" + keyIndex;
     }

@@ -1,16 +1,21 @@
 package io.viewstamp.testkit.workload;
 
+import io.viewstamp.protocol.Limits;
 import java.util.List;
 
 /**
  * The shape of a cluster and its load. {@link Workloads} has the built-in ones and reads files.
  *
  * @param serverCoreCount the cores that all nodes are pinned to; 0 for no pinning
+ * @param idleNamespaceCount namespaces in addition to {@code namespaceCount}, with one key and no load
  * @param keyCount keys in all namespaces; 0 to derive the count from {@code dataBytes}
  * @param valueBytes the size of every value; 0 for mostly 64 B to 1 KiB with a tail to 64 KiB
  * @param sessionCount a worker uses the namespaces in which it has a session; with 0, it uses all
  * @param shardSetFraction the fraction of each namespace's shards that form one shard set, which all its sessions
  *     join; the others are elections, which have all of {@code leadershipChangesPerMinute}
+ * @param largestShardSetSize the shards in the set of the busiest namespace; 0 for its share of {@code shardCount}
+ * @param routerCount clients that follow the owners of that set
+ * @param shardChangesPerMinute how often an owner resigns a shard of that set
  * @param omitInstanceIds joins shard sets without options, as the first release requires
  * @param casFraction the fraction of writes that are compare-and-set; {@code fencedFraction} likewise
  * @param globalKeyRanking ranks all keys in one Zipf distribution and assigns them to namespaces round-robin, which
@@ -27,6 +32,7 @@ public record Workload(
         boolean tls,
         int namespaceCount,
         int fiveMemberNamespaceCount,
+        int idleNamespaceCount,
         int keyCount,
         long dataBytes,
         long maxNamespaceBytes,
@@ -37,6 +43,9 @@ public record Workload(
         int sessionTtlMillis,
         int shardCount,
         double shardSetFraction,
+        int largestShardSetSize,
+        int routerCount,
+        double shardChangesPerMinute,
         boolean omitInstanceIds,
         double leadershipChangesPerMinute,
         boolean watches,
@@ -72,6 +81,7 @@ public record Workload(
         checkRange("server_core_count", serverCoreCount, 0, 4096);
         checkRange("namespace_count", namespaceCount, 1, 100_000);
         checkRange("five_member_namespace_count", fiveMemberNamespaceCount, 0, nodeCount < 5 ? 0 : namespaceCount);
+        checkRange("idle_namespace_count", idleNamespaceCount, 0, 100_000);
         checkRange("key_count", keyCount, 0, 1e9);
         checkRange("max_namespace_bytes", (double) maxNamespaceBytes, 1, 1e10);
         checkRange(
@@ -88,8 +98,15 @@ public record Workload(
                     (double) workerCount * namespaceCount);
         }
         checkRange("session_ttl_millis", sessionTtlMillis, 500, 60_000);
-        checkRange("shard_count", shardCount, 0, sessionCount);
+        checkRange("shard_count", shardCount, 0, sessionCount == 0 ? 0 : 1e8);
         checkRange("shard_set_fraction", shardSetFraction, 0, 1);
+        checkRange(
+                "largest_shard_set_size",
+                largestShardSetSize,
+                0,
+                Math.min(Limits.MAX_SHARD_COUNT, shardCount * shardSetFraction));
+        checkRange("router_count", routerCount, 0, shardCount * shardSetFraction == 0 ? 0 : 20_000);
+        checkRange("shard_changes_per_minute", shardChangesPerMinute, 0, 1e7);
         checkRange("leadership_changes_per_minute", leadershipChangesPerMinute, 0, 1e7);
         checkRange("ops_per_second", opsPerSecond, 1, 1e8);
         checkRange("write_fraction", writeFraction, 0, 1);

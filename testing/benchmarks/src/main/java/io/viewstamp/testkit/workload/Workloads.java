@@ -22,10 +22,25 @@ public final class Workloads {
             "forlane-third",
             "forlane-small",
             "forlane-minimal",
+            "fleet",
+            "fleet-small",
             "capacity",
             "capacity-single",
             "failover-light",
             "overload");
+
+    private static final List<String> SCALED_FIELDS = List.of(
+            "namespace_count",
+            "five_member_namespace_count",
+            "idle_namespace_count",
+            "key_count",
+            "data_bytes",
+            "worker_count",
+            "session_count",
+            "shard_count",
+            "largest_shard_set_size",
+            "router_count",
+            "ops_per_second");
 
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER =
@@ -53,6 +68,22 @@ public final class Workloads {
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read workload " + file + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Multiplies the counts, the data and the rate by {@code factor}, rounding up. The nodes stay the same. */
+    public static Workload scaleWorkload(Workload workload, double factor) {
+        Workload.checkRange("--scale", factor, 1e-4, 100);
+        ObjectNode fields = MAPPER.valueToTree(workload);
+        SCALED_FIELDS.forEach(field ->
+                fields.put(field, (long) Math.ceil(fields.required(field).asDouble() * factor)));
+        // A worker has at most one session in a namespace.
+        fields.put(
+                "session_count",
+                Math.min(
+                        fields.required("session_count").asLong(),
+                        fields.required("worker_count").asLong()
+                                * fields.required("namespace_count").asLong()));
+        return convert(fields);
     }
 
     static Workload overrideField(Workload workload, String field, Object value) {

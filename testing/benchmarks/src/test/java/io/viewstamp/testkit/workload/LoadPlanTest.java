@@ -57,6 +57,28 @@ class LoadPlanTest {
     }
 
     @Test
+    void fleetHasTheStatedTotalsAtEveryScaleAndInParts() {
+        Workload fleet = Workloads.loadWorkload("fleet");
+        List<NamespacePlan> union = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            union.addAll(new LoadPlan(fleet.withField("part_count", 3).withField("part_index", index), 1, "")
+                    .getNamespaces());
+        }
+
+        assertThat(union.stream().map(NamespacePlan::name).distinct().count()).isEqualTo(10_000);
+        assertThat(union.stream().filter(each -> each.users().isEmpty()).count())
+                .isEqualTo(9400);
+        assertThat(union.stream().mapToInt(each -> each.users().size()).sum()).isEqualTo(100_000);
+        assertThat(union.stream().mapToInt(NamespacePlan::shardSetSize).sum()).isEqualTo(500_000);
+        assertThat(union.stream().mapToInt(NamespacePlan::shardSetSize).max()).hasValue(65_536);
+        assertThat(union.getFirst().shardSetSize()).isEqualTo(65_536);
+
+        List<NamespacePlan> tenth = new LoadPlan(Workloads.scaleWorkload(fleet, 0.1), 1, "").getNamespaces();
+        assertThat(tenth).hasSize(1000);
+        assertThat(tenth.stream().mapToInt(NamespacePlan::shardSetSize).sum()).isEqualTo(50_000);
+    }
+
+    @Test
     void partsCoverEveryNamespaceOnceAtEqualRates() {
         Workload whole = Workloads.loadWorkload("forlane-small");
         List<NamespacePlan> union = new ArrayList<>();

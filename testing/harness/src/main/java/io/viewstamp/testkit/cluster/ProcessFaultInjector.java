@@ -1,13 +1,18 @@
 package io.viewstamp.testkit.cluster;
 
+import io.viewstamp.cli.process.Signal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +23,32 @@ import org.slf4j.LoggerFactory;
 public final class ProcessFaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessFaultInjector.class);
 
+    private static final Duration STARVED_RUN_TIME = Duration.ofMillis(2);
+    private static final Duration STARVED_STOP_TIME = Duration.ofMillis(60);
+
     private ProcessFaultInjector() {}
+
+    /** Lets a running server run for only 2 ms of every 62 ms, and returns the action that ends this. */
+    public static Runnable startStarving(ServerProcess server) {
+        long pid = server.getPid();
+        AtomicBoolean starving = new AtomicBoolean(true);
+        CompletableFuture<Void> ended = CompletableFuture.runAsync(
+                () -> {
+                    while (starving.get() && Signal.STOP.sendToProcess(pid)) {
+                        LockSupport.parkNanos(STARVED_STOP_TIME.toNanos());
+                        Signal.CONT.sendToProcess(pid);
+                        LockSupport.parkNanos(STARVED_RUN_TIME.toNanos());
+                    }
+                },
+                task -> Thread.ofPlatform()
+                        .name("starve-" + server.getName())
+                        .daemon()
+                        .start(task));
+        return () -> {
+            starving.set(false);
+            ended.join();
+        };
+    }
 
     public static void killConcurrently(List<? extends ServerProcess> servers) {
         servers.parallelStream().forEach(ServerProcess::kill);
