@@ -151,7 +151,8 @@ final class OwnershipCommand implements Callable<Integer> {
                             launcher.endpoints(),
                             options.getWorkerCount(),
                             1 + helixStandbyCount,
-                            helixRebalancer, helixPeerMessages)
+                            helixRebalancer,
+                            helixPeerMessages)
                     : null;
             Report report = new Report()
                     .addField("workload", "ownership")

@@ -53,7 +53,8 @@ public final class HelixController {
             List<String> endpoints,
             int workerCount,
             int replicaCount,
-            Rebalancer rebalancer, boolean peerMessages) {}
+            Rebalancer rebalancer,
+            boolean peerMessages) {}
 
     private HelixController() {}
 
