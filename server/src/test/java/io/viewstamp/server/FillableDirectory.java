@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A real directory whose writes fail while it is set to be full. */
 final class FillableDirectory implements DataDirectory {
@@ -30,6 +31,16 @@ final class FillableDirectory implements DataDirectory {
     @Override
     public Closeable lock() throws IOException {
         return directory.lock();
+    }
+
+    @Override
+    public String getPath() {
+        return directory.getPath();
+    }
+
+    @Override
+    public @Nullable DataDirectory findDirectory(String path) {
+        return directory.findDirectory(path);
     }
 
     @Override

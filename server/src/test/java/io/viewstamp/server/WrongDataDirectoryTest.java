@@ -1,18 +1,21 @@
 package io.viewstamp.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewstamp.storage.DiskId;
 import io.viewstamp.storage.LocalDataDirectory;
 import io.viewstamp.storage.MappedWatermarkStore;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StorageEnvironment;
 import io.viewstamp.storage.StorageListener;
 import io.viewstamp.storage.StorageOptions;
+import io.viewstamp.storage.StorageRefusedException;
 import io.viewstamp.storage.StoredGroup;
 import io.viewstamp.storage.StoredGroup.Condition;
 import io.viewstamp.storage.WatermarkStore;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -59,10 +62,70 @@ class WrongDataDirectoryTest implements StorageListener {
     }
 
     @Test
-    @ExpectedFailure("A start with an empty data directory and the same runtime directory marks the intact disk as old")
     void intactDiskIsCurrentAfterAStartWithAnEmptyDirectory(@TempDir Path emptyDirectory) throws IOException {
-        openStorage(emptyDirectory).storage().close();
+        assertRefusal(emptyDirectory);
         assertGroupIsCurrent();
+    }
+
+    @Test
+    void emptyDirectoryIsAcceptedOnceThePreviousOneIsRenamed(@TempDir Path emptyDirectory, @TempDir Path parent)
+            throws IOException {
+        long previousId = readDiskId(dataDirectory);
+        Files.move(dataDirectory, parent.resolve("discarded"));
+
+        assertThat(readDiskId(emptyDirectory)).isNotEqualTo(previousId);
+    }
+
+    @Test
+    void earlierDirectoryIsRefusedWhileItsReplacementExists(@TempDir Path replacement, @TempDir Path parent)
+            throws IOException {
+        Path earlier = Files.move(dataDirectory, parent.resolve("earlier"));
+        dataDirectory = replacement;
+        readDiskId(replacement);
+
+        assertRefusal(earlier);
+    }
+
+    @Test
+    void copyAtAnotherPathKeepsTheIdAndIsCurrent(@TempDir Path copy) throws IOException {
+        long expectedId = readDiskId(dataDirectory);
+        for (String name : new LocalDataDirectory(dataDirectory).listFiles()) {
+            Files.copy(dataDirectory.resolve(name), copy.resolve(name));
+        }
+        dataDirectory = copy;
+
+        assertGroupIsCurrent();
+        assertThat(readDiskId(copy)).isEqualTo(expectedId);
+    }
+
+    @Test
+    void directoryWithoutAnIdGetsOneAndStaysCurrent() throws IOException {
+        Files.delete(dataDirectory.resolve(DiskId.FILE_NAME));
+
+        assertGroupIsCurrent();
+        assertThat(readDiskId(dataDirectory)).isNotZero().isEqualTo(readDiskId(dataDirectory));
+    }
+
+    @Test
+    void wipedDirectoryGetsANewId() throws IOException {
+        long previousId = readDiskId(dataDirectory);
+        for (String name : new LocalDataDirectory(dataDirectory).listFiles()) {
+            Files.delete(dataDirectory.resolve(name));
+        }
+
+        assertThat(readDiskId(dataDirectory)).isNotEqualTo(previousId);
+    }
+
+    private void assertRefusal(Path directory) {
+        assertThatThrownBy(() -> openStorage(directory))
+                .isInstanceOf(StorageRefusedException.class)
+                .hasMessageContaining(dataDirectory + " still holds disk_id=");
+    }
+
+    private long readDiskId(Path directory) throws IOException {
+        try (Storage storage = openStorage(directory).storage()) {
+            return storage.getDiskId();
+        }
     }
 
     private void assertGroupIsCurrent() throws IOException {

@@ -54,4 +54,22 @@ public interface DataDirectory {
     void preserveDamaged(String name) throws IOException;
 
     void sync() throws IOException;
+
+    /** Replaces or creates the file {@code name} atomically and durably. */
+    default void replaceFile(String name, String temporaryName, byte[] content) throws IOException {
+        delete(temporaryName);
+        try (DataFile file = openForWriting(temporaryName)) {
+            file.write(0, content, 0, content.length);
+            file.sync();
+        }
+        rename(temporaryName, name);
+        sync();
+    }
+
+    /** Returns the absolute path of this directory. */
+    String getPath();
+
+    /** Returns the directory at {@code path} on the same machine, or null if there is none. */
+    @Nullable
+    DataDirectory findDirectory(String path);
 }

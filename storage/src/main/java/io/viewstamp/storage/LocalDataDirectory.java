@@ -171,6 +171,17 @@ public final class LocalDataDirectory implements DataDirectory {
     }
 
     @Override
+    public String getPath() {
+        return path.toString();
+    }
+
+    @Override
+    public @Nullable DataDirectory findDirectory(String otherPath) {
+        Path other = Path.of(otherPath);
+        return Files.isDirectory(other) ? new LocalDataDirectory(other) : null;
+    }
+
+    @Override
     public String toString() {
         return "data directory " + path;
     }

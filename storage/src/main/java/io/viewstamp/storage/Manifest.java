@@ -79,12 +79,6 @@ record Manifest(
                 .putLong(durableFrameSequence)
                 .put(name);
         Checksums.appendSeal(buffer);
-        directory.delete(TEMPORARY_FILE_NAME);
-        try (DataFile file = directory.openForWriting(TEMPORARY_FILE_NAME)) {
-            file.write(0, buffer.array(), 0, buffer.capacity());
-            file.sync();
-        }
-        directory.rename(TEMPORARY_FILE_NAME, FILE_NAME);
-        directory.sync();
+        directory.replaceFile(FILE_NAME, TEMPORARY_FILE_NAME, buffer.array());
     }
 }

@@ -41,6 +41,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
     private static final String WATERMARK_FILE_NAME = "watermark";
     private static final String PREPARED_FILE_NAME = "watermark.tmp";
     private static final String CLAIM_FILE_NAME = "watermark.claim";
+    private static final String LOCATION_FILE_NAME = "watermark.disk";
     private static final String DEPOSIT_FILE_PREFIX = "watermark.deposit-";
     private static final String OWNER_FILE_PREFIX = "watermark.owner-";
 
@@ -102,6 +103,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
                     LOG.warn("Discarding the sync watermark of another node in runtime directory {}", directory);
                     delete();
                     takeDeposits();
+                    Files.deleteIfExists(directory.resolve(LOCATION_FILE_NAME));
                     Files.delete(file);
                 }
             }
@@ -142,21 +144,49 @@ public final class MappedWatermarkStore implements WatermarkStore {
                 : null;
     }
 
-    /** Leaves no file if the write fails, as on a full tmpfs. That costs at most a recovery. */
+    /** The file holds the id, and then the path in UTF-8. */
+    @Override
+    public @Nullable DiskLocation readDiskLocation() throws IOException {
+        Path file = directory.resolve(LOCATION_FILE_NAME);
+        ByteBuffer buffer = ByteBuffer.wrap(Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0]);
+        return buffer.remaining() <= Long.BYTES
+                ? null
+                : new DiskLocation(buffer.getLong(), UTF_8.decode(buffer).toString());
+    }
+
+    @Override
+    public void storeDiskLocation(DiskLocation location) throws IOException {
+        // An interrupted write leaves an empty file, so an unchanged location is not written again.
+        if (!location.equals(readDiskLocation())) {
+            byte[] path = location.path().getBytes(UTF_8);
+            writeOrDeleteFile(
+                    LOCATION_FILE_NAME,
+                    ByteBuffer.allocate(Long.BYTES + path.length)
+                            .putLong(location.diskId())
+                            .put(path)
+                            .array());
+        }
+    }
+
     private void writeOrDeleteFile(String name, Watermark watermark) throws IOException {
+        writeOrDeleteFile(
+                name,
+                ByteBuffer.allocate(SIZE_BYTES)
+                        .putLong(MAGIC_AND_VERSION)
+                        .putLong(bootId.getMostSignificantBits())
+                        .putLong(bootId.getLeastSignificantBits())
+                        .putLong(watermark.runNumber())
+                        .putLong(watermark.runId())
+                        .putLong(watermark.frameSequence())
+                        .array());
+    }
+
+    /** Leaves no file if the write fails, as on a full tmpfs. That costs at most a recovery. */
+    private void writeOrDeleteFile(String name, byte[] content) throws IOException {
         Path file = directory.resolve(name);
         try {
             Files.createDirectories(directory);
-            Files.write(
-                    file,
-                    ByteBuffer.allocate(SIZE_BYTES)
-                            .putLong(MAGIC_AND_VERSION)
-                            .putLong(bootId.getMostSignificantBits())
-                            .putLong(bootId.getLeastSignificantBits())
-                            .putLong(watermark.runNumber())
-                            .putLong(watermark.runId())
-                            .putLong(watermark.frameSequence())
-                            .array());
+            Files.write(file, content);
         } catch (IOException e) {
             logUnusableDirectory(directory, e.toString());
             Files.deleteIfExists(file);

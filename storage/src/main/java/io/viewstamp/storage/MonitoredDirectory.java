@@ -144,6 +144,16 @@ final class MonitoredDirectory implements DataDirectory {
     }
 
     @Override
+    public String getPath() {
+        return directory.getPath();
+    }
+
+    @Override
+    public @Nullable DataDirectory findDirectory(String path) {
+        return directory.findDirectory(path);
+    }
+
+    @Override
     public List<String> listFiles() throws IOException {
         return directory.listFiles();
     }

@@ -24,6 +24,7 @@ public final class Storage implements Closeable {
     private final TaskRunner tasks;
     private final WriteAheadLog log;
     private final CheckpointStore checkpoints;
+    private final long diskId;
     private final Map<Long, CheckpointFile> storedCheckpoints = new ConcurrentHashMap<>();
 
     /**
@@ -50,7 +51,9 @@ public final class Storage implements Closeable {
             Closeable directoryLock,
             TaskRunner tasks,
             WriteAheadLog log,
-            CheckpointStore checkpoints) {
+            CheckpointStore checkpoints,
+            long diskId) {
+        this.diskId = diskId;
         this.directory = directory;
         this.directoryLock = directoryLock;
         this.tasks = tasks;
@@ -94,7 +97,10 @@ public final class Storage implements Closeable {
         Closeable directoryLock = directory.lock();
         try {
             directory.trackLockFile();
+            DiskId.checkPreviousDirectory(environment.directory(), environment.watermarkStore());
             Recovery recovery = Recovery.recoverDirectory(options, environment, confirmedPosition);
+            // After the recovery, which frees space on a full disk.
+            long diskId = DiskId.readOrCreateId(environment.directory(), environment);
             for (CheckpointFile file : recovery.getCheckpoints().values()) {
                 directory.trackStoredFile(file.getName());
             }
@@ -110,7 +116,7 @@ public final class Storage implements Closeable {
                 throw e;
             }
             CheckpointStore checkpoints = new CheckpointStore(directory, tasks, recovery.getNextRunNumber());
-            Storage storage = new Storage(directory, directoryLock, tasks, log, checkpoints);
+            Storage storage = new Storage(directory, directoryLock, tasks, log, checkpoints, diskId);
             storage.storedCheckpoints.putAll(recovery.getCheckpoints());
             return new Opened(
                     storage, recovery.getGroups(), Collections.unmodifiableSortedMap(recovery.getNodeRecords()));
@@ -176,6 +182,11 @@ public final class Storage implements Closeable {
     /** Returns {@link StorageOptions#trustDisk}. */
     public boolean isDiskTrusted() {
         return log.isDiskTrusted();
+    }
+
+    /** Returns the {@link DiskId} of the data directory. */
+    public long getDiskId() {
+        return diskId;
     }
 
     /** Returns the random, non-zero id of this run of the WAL. */

@@ -22,6 +22,14 @@ public interface WatermarkStore {
         }
 
         @Override
+        public @Nullable DiskLocation readDiskLocation() {
+            return null;
+        }
+
+        @Override
+        public void storeDiskLocation(DiskLocation location) {}
+
+        @Override
         public void prepare(Watermark watermark) {}
 
         @Override
@@ -55,6 +63,12 @@ public interface WatermarkStore {
     @Nullable
     Watermark readPrepared() throws IOException;
 
+    /** Returns the data directory that the watermark describes, or null if none was stored. */
+    @Nullable
+    DiskLocation readDiskLocation() throws IOException;
+
+    void storeDiskLocation(DiskLocation location) throws IOException;
+
     /** Stores the first watermark of a new run beside the current one, before the manifest names that run. */
     void prepare(Watermark watermark) throws IOException;
 
@@ -80,6 +94,9 @@ public interface WatermarkStore {
 
     /** Lets another process use the store. */
     default void close() throws IOException {}
+
+    /** The {@link DiskId} and the absolute path of a data directory. */
+    record DiskLocation(long diskId, String path) {}
 
     /**
      * A position in one run of the WAL. Each {@link Storage#open} starts a run.

@@ -43,6 +43,17 @@ public final class Mount implements DataDirectory, WatermarkStore {
     }
 
     @Override
+    public String getPath() {
+        return "/data";
+    }
+
+    /** A simulated machine has one data directory. */
+    @Override
+    public @Nullable DataDirectory findDirectory(String path) {
+        return path.equals(getPath()) ? this : null;
+    }
+
+    @Override
     public List<String> listFiles() {
         return getDisk().listFiles();
     }
@@ -107,6 +118,16 @@ public final class Mount implements DataDirectory, WatermarkStore {
     @Override
     public @Nullable Watermark readPrepared() {
         return getDisk().preparedWatermark;
+    }
+
+    @Override
+    public @Nullable DiskLocation readDiskLocation() {
+        return getDisk().diskLocation;
+    }
+
+    @Override
+    public void storeDiskLocation(DiskLocation location) {
+        getDisk().diskLocation = location;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.disk;
 
+import io.viewstamp.storage.WatermarkStore.DiskLocation;
 import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -33,6 +34,9 @@ public final class SimulatedDisk {
 
     @Nullable
     Watermark preparedWatermark;
+
+    @Nullable
+    DiskLocation diskLocation;
 
     private @Nullable Watermark watermark;
     private @Nullable Mount mount;
@@ -110,6 +114,7 @@ public final class SimulatedDisk {
         unmount();
         watermark = null;
         preparedWatermark = null;
+        diskLocation = null;
         claimIdsByRunId.clear();
         deposits = Map.of();
         unsyncedChanges.removeIf(_ -> random.nextBoolean());

@@ -1,0 +1,77 @@
+package io.viewstamp.storage;
+
+import io.viewstamp.storage.WatermarkStore.DiskLocation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * The file that holds the random, non-zero id of a data directory. Releases before 0.4.0 ignore it. See
+ * journal/decisions/disk-identity.md.
+ */
+@SuppressWarnings("ByteBufferBackingArray")
+public final class DiskId {
+    public static final String FILE_NAME = "disk-id";
+
+    private static final String TEMPORARY_FILE_NAME = "disk-id.tmp";
+    private static final long ABSENT = 0;
+    private static final int SIZE_BYTES = Long.BYTES + Checksums.SEAL_SIZE_BYTES;
+
+    private DiskId() {}
+
+    public static String formatId(long diskId) {
+        return "%016x".formatted(diskId);
+    }
+
+    /**
+     * Refuses {@code directory} while the directory that the watermark describes is still at its path. A run in {@code
+     * directory} would replace that watermark, and so mark the other directory as an old copy.
+     */
+    static void checkPreviousDirectory(DataDirectory directory, WatermarkStore store) throws IOException {
+        DiskLocation previous = store.readDiskLocation();
+        if (previous != null && previous.diskId() != readId(directory) && isPresent(directory, previous)) {
+            throw new StorageRefusedException(directory + " is not the one that this node used last: "
+                    + previous.path() + " still holds disk_id=" + formatId(previous.diskId())
+                    + "; start with that path, or rename or delete it to continue without its data");
+        }
+    }
+
+    /** A disk that fails, or is no longer mounted, must not keep the node from starting on its replacement. */
+    private static boolean isPresent(DataDirectory directory, DiskLocation location) {
+        try {
+            DataDirectory other = directory.findDirectory(location.path());
+            return other != null && readId(other) == location.diskId();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Returns the id of the directory. One without a valid id, or without a manifest, gets a new id. */
+    static long readOrCreateId(DataDirectory directory, StorageEnvironment environment) throws IOException {
+        long diskId = directory.findStatus(Manifest.FILE_NAME) == null ? ABSENT : readId(directory);
+        if (diskId == ABSENT) {
+            diskId = environment.random().nextLong() | 1;
+            writeId(directory, diskId);
+        }
+        environment.watermarkStore().storeDiskLocation(new DiskLocation(diskId, directory.getPath()));
+        return diskId;
+    }
+
+    private static long readId(DataDirectory directory) throws IOException {
+        DataDirectory.FileStatus status = directory.findStatus(FILE_NAME);
+        if (status == null || status.sizeBytes() != SIZE_BYTES) {
+            return ABSENT;
+        }
+        byte[] bytes = new byte[SIZE_BYTES];
+        try (DataFile file = directory.openForReading(FILE_NAME)) {
+            return file.tryRead(0, bytes, 0, SIZE_BYTES) && Checksums.isSealed(bytes, 0, SIZE_BYTES)
+                    ? ByteBuffer.wrap(bytes).getLong()
+                    : ABSENT;
+        }
+    }
+
+    private static void writeId(DataDirectory directory, long diskId) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).putLong(diskId);
+        Checksums.appendSeal(buffer);
+        directory.replaceFile(FILE_NAME, TEMPORARY_FILE_NAME, buffer.array());
+    }
+}
