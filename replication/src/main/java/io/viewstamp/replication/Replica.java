@@ -115,4 +115,10 @@ public interface Replica {
 
     /** Releases checkpoint readers and receivers. The host calls nothing afterwards. */
     void close();
+
+    /**
+     * The disk from which this replica restarted as {@link StoredReplica.Condition#UNVERIFIED} has proved current. The
+     * replica resumes, unless its recovery has advanced too far.
+     */
+    void onDiskVerified();
 }

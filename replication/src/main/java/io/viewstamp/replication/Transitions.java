@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Primary, Backup, ViewChange -- higher view, suspicions, step-down --> ViewChange
  * ViewChange, Recovering      -- the log of the view has arrived -----> Primary or Backup
  * any member                  -- unverified disk, superseded ---------> Recovering
+ * Recovering                  -- the disk proves current -------------> Resuming
  * any role                    -- later epoch -------------------------> Transitioning, Recovering or Retiring
  * Transitioning               -- the epoch's first state has arrived -> Primary, Backup or ViewChange
  * Resuming                    -- f members accept its incarnation ----> Primary, Backup or ViewChange

@@ -21,6 +21,11 @@ public final class ViewstampedReplica implements Replica {
     private boolean notifiedEpochStart;
     private ReplicaStatus notifiedStatus = ReplicaStatus.RECOVERING;
 
+    /** Null unless this member recovers only because its disk was unverified at the restart. */
+    private @Nullable StoredMember unverifiedMember;
+
+    private record StoredMember(long epoch, long incarnation) {}
+
     private ViewstampedReplica(ReplicaHost host, Metadata metadata) {
         this.host = host;
         this.metadata = metadata;
@@ -65,6 +70,9 @@ public final class ViewstampedReplica implements Replica {
         var replica = new ViewstampedReplica(host, Metadata.decode(stored.metadata()));
         replica.state.load(stored);
         replica.context.abandonedIncarnations.markPossible();
+        if (stored.condition() == StoredReplica.Condition.UNVERIFIED && replica.metadata.mode == Mode.MEMBER) {
+            replica.unverifiedMember = replica.describeMember();
+        }
         if (stored.condition() != StoredReplica.Condition.CURRENT) {
             replica.markRecoveryRequired(stored.condition());
         } else {
@@ -74,6 +82,29 @@ public final class ViewstampedReplica implements Replica {
             }
         }
         return replica.start(false);
+    }
+
+    private StoredMember describeMember() {
+        return new StoredMember(
+                metadata.configuration.epoch(),
+                metadata.incarnations[context.getMembers().indexOf(context.self)]);
+    }
+
+    /** Until it chooses an incarnation, a recovery keeps the log and only promises views, so the member has forgotten nothing. */
+    @Override
+    public void onDiskVerified() {
+        if (metadata.mode == Mode.RECOVERING
+                && !context.incarnationChosen
+                && describeMember().equals(unverifiedMember)) {
+            metadata.mode = Mode.MEMBER;
+            context.incarnationChosen = true;
+            context.incarnationConfirmed = false;
+            state.persist();
+            host.onEvent(ProtocolEvent.RESUMED_FROM_DISK);
+            transitions.resume(false);
+            finishStep();
+        }
+        unverifiedMember = null;
     }
 
     private void markRecoveryRequired(StoredReplica.Condition condition) {

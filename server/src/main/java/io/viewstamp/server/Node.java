@@ -9,6 +9,7 @@ import io.viewstamp.server.control.ClusterController;
 import io.viewstamp.server.hosting.Backoff;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.shutdown.ShutdownClaim;
 import io.viewstamp.server.shutdown.WitnessClient;
 import io.viewstamp.server.transport.LogThrottle;
 import io.viewstamp.storage.ShutdownRecord;
@@ -236,6 +237,7 @@ public final class Node {
         private volatile @Nullable NodeInstance durabilityTarget;
         private @Nullable Storage storage;
         private Map<String, Long> inheritedDeposits = Map.of();
+        private @Nullable ShutdownClaim claim;
         private boolean closing;
         private long supersessionGraceEndNanos = runtime.getNanoTime();
 
@@ -249,9 +251,11 @@ public final class Node {
                     openStorage();
                     return;
                 }
-                witnessClient.claimShutdown(shutdown.get(), confirmed -> {
-                    if (confirmed) {
-                        confirmedPosition = shutdown.get().record().position();
+                ShutdownClaim started = witnessClient.claimShutdown(shutdown.get());
+                claim = started;
+                var _ = started.getStartPermission().thenRun(() -> {
+                    if (started.getDecision().getNow(false)) {
+                        confirmedPosition = started.getPosition();
                         observer.onShutdownConfirmed();
                     }
                     openStorage();
@@ -264,6 +268,9 @@ public final class Node {
             instance = new CompletableFuture<>();
             durabilityTarget = null;
             storage = null;
+            if (claim != null) {
+                claim.cancel();
+            }
         }
 
         private void openStorage() {
@@ -308,7 +315,7 @@ public final class Node {
         private void onStorageOpened(Storage.Opened opened) {
             if (confirmedPosition != null) {
                 confirmedPosition = null;
-                supersessionGraceEndNanos = runtime.getNanoTime() + SUPERSESSION_GRACE_NANOS;
+                startSupersessionGrace();
             }
             unreadableAttemptCount = 0;
             storage = opened.storage();
@@ -321,8 +328,24 @@ public final class Node {
             created.getWitnessTable().addDeposits(inheritedDeposits);
             durabilityTarget = created;
             created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));
+            resumeAfterLateConfirmation(created, opened.unverifiedRun());
             instance.complete(created);
             scheduleFileVerification();
+        }
+
+        private void resumeAfterLateConfirmation(NodeInstance running, Storage.@Nullable UnverifiedRun unverified) {
+            if (claim == null) {
+                return;
+            }
+            if (unverified == null || !unverified.endPosition().equals(claim.getPosition())) {
+                claim.cancel();
+                return;
+            }
+            running.continueClaim(claim, unverified.groupIds(), this::startSupersessionGrace);
+        }
+
+        private void startSupersessionGrace() {
+            supersessionGraceEndNanos = runtime.getNanoTime() + SUPERSESSION_GRACE_NANOS;
         }
 
         private void scheduleFileVerification() {
@@ -410,7 +433,7 @@ public final class Node {
         /** The previous process may have exited at its first superseded replica, and the others are superseded too. */
         @Override
         public void onStartedWithLostState() {
-            supersessionGraceEndNanos = runtime.getNanoTime() + SUPERSESSION_GRACE_NANOS;
+            startSupersessionGrace();
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.viewstamp.server;
 
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane;
@@ -23,6 +24,7 @@ import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.serving.RenewalBacklog;
 import io.viewstamp.server.serving.RouteTable;
+import io.viewstamp.server.shutdown.ShutdownClaim;
 import io.viewstamp.server.transport.ChannelListener;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeInstance {
     private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
     private static final long DISK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long CLAIM_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Supervisor supervisor;
     private final Transport transport;
@@ -178,6 +182,41 @@ public final class NodeInstance {
                         new StalledLoopMonitor(transport.getControlLoop(), loop, clients::listClients).checkProgress();
                     }
                     listen();
+                }));
+    }
+
+    /**
+     * Resumes the replicas of {@code groupIds} if absent witnesses confirm {@code claim} while they recover. Until the
+     * decision, handshakes name the claimed run, because a witness forgets a shutdown when it sees another run.
+     */
+    void continueClaim(ShutdownClaim claim, Set<Long> groupIds, Runnable onConfirmed) {
+        Loop loop = transport.getControlLoop();
+        transport.setRunId(claim.getPosition().runId());
+        var _ = claim.getDecision()
+                .thenAccept(confirmed -> loop.execute(() -> {
+                    transport.setRunId(context.storage().getRunId());
+                    if (confirmed) {
+                        context.observer().onShutdownConfirmed();
+                        onConfirmed.run();
+                        groupIds.forEach(dataPlane::markDiskVerified);
+                    }
+                }));
+        scheduleClaimCheck(claim, groupIds);
+    }
+
+    private void scheduleClaimCheck(ShutdownClaim claim, Set<Long> groupIds) {
+        if (claim.getDecision().isDone()) {
+            return;
+        }
+        dataPlane.schedule(
+                CLAIM_CHECK_INTERVAL_NANOS,
+                () -> dataPlane.collectReports(replicas -> {
+                    if (replicas.stream()
+                            .noneMatch(replica -> groupIds.contains(replica.groupId())
+                                    && replica.report().status() == ReplicaStatus.RECOVERING)) {
+                        claim.cancel();
+                    }
+                    scheduleClaimCheck(claim, groupIds);
                 }));
     }
 

@@ -36,6 +36,11 @@ final class Recovery {
     private final CheckpointReferences checkpointReferences = new CheckpointReferences();
     private long nextRunNumber;
 
+    /** The end of the previous run, if all its frames are intact. */
+    private @Nullable Watermark endPosition;
+
+    private final Set<Long> previouslyCurrentGroupIds = new TreeSet<>();
+
     private Recovery(StorageOptions options, DataDirectory directory) throws IOException {
         this.options = options;
         this.directory = directory;
@@ -98,11 +103,15 @@ final class Recovery {
             LOG.error("{} is older than {}, which this node has already synced", directory, watermark);
         }
         for (ReplayedGroup group : replayedGroups.values()) {
+            boolean wasCurrent = group.isCurrent();
             group.applyVerdict(verdict);
             verifyCheckpoint(group);
             WalRecord.Rewrite rewrite = group.createRewrite();
             if (rewrite != null) {
                 groups.add(rewrite);
+                if (wasCurrent && rewrite.condition() == Condition.UNVERIFIED) {
+                    previouslyCurrentGroupIds.add(rewrite.groupId());
+                }
             }
         }
         deleteOtherRuns(manifest);
@@ -173,6 +182,9 @@ final class Recovery {
             return Condition.STALE;
         }
         if (!options.trustDisk()) {
+            if (intactSequence == index.getLastSequence()) {
+                endPosition = new Watermark(manifest.runNumber(), manifest.runId(), intactSequence);
+            }
             return Condition.UNVERIFIED;
         }
         long markedSequence = SyncMarker.readSequence(directory, manifest.runId());
@@ -264,6 +276,10 @@ final class Recovery {
         for (String name : obsoleteFiles) {
             directory.delete(name);
         }
+    }
+
+    Storage.@Nullable UnverifiedRun findUnverifiedRun() {
+        return endPosition == null ? null : new Storage.UnverifiedRun(endPosition, previouslyCurrentGroupIds);
     }
 
     long getNextRunNumber() {

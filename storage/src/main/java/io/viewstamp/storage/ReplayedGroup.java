@@ -46,6 +46,10 @@ final class ReplayedGroup {
         commitNumber = append.commitNumber();
     }
 
+    boolean isCurrent() {
+        return condition == Condition.CURRENT;
+    }
+
     /** Adds the verdict on the whole directory to the one that an earlier start recorded. */
     void applyVerdict(Condition verdict) {
         condition = Collections.max(List.of(condition, verdict));

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -31,8 +32,16 @@ public final class Storage implements Closeable {
      * An open storage and what it held. The storage keeps no reference to the log entries.
      *
      * @param groups in order of group id
+     * @param unverifiedRun null unless the previous run is intact and lacks only the proof that it is current
      */
-    public record Opened(Storage storage, List<StoredGroup> groups, SortedMap<String, byte[]> nodeRecords) {}
+    public record Opened(
+            Storage storage,
+            List<StoredGroup> groups,
+            SortedMap<String, byte[]> nodeRecords,
+            @Nullable UnverifiedRun unverifiedRun) {}
+
+    /** The groups {@code groupIds} would have been current if {@code endPosition} had been confirmed before the opening. */
+    public record UnverifiedRun(Watermark endPosition, Set<Long> groupIds) {}
 
     /** Decodes the content of a checkpoint. */
     @FunctionalInterface
@@ -119,7 +128,10 @@ public final class Storage implements Closeable {
             Storage storage = new Storage(directory, directoryLock, tasks, log, checkpoints, diskId);
             storage.storedCheckpoints.putAll(recovery.getCheckpoints());
             return new Opened(
-                    storage, recovery.getGroups(), Collections.unmodifiableSortedMap(recovery.getNodeRecords()));
+                    storage,
+                    recovery.getGroups(),
+                    Collections.unmodifiableSortedMap(recovery.getNodeRecords()),
+                    recovery.findUnverifiedRun());
         } catch (IOException | RuntimeException e) {
             closeAfterFailure(directoryLock, e);
             throw e;

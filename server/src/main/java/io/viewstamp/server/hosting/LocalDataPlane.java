@@ -296,6 +296,11 @@ public final class LocalDataPlane implements DataPlane {
         });
     }
 
+    /** See {@link Replica#onDiskVerified}. */
+    public void markDiskVerified(long groupId) {
+        postToReplica(groupId, Replica::onDiskVerified);
+    }
+
     @Override
     public void transferPrimary(long groupId, String node) {
         postToReplica(groupId, replica -> replica.transferPrimary(node));

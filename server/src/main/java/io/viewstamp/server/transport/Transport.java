@@ -93,7 +93,7 @@ public final class Transport {
         return witnessTable;
     }
 
-    /** Sets the id of the storage's run, before the first connection. */
+    /** Sets the run of the storage that handshakes name, first before any connection. */
     public void setRunId(long runId) {
         this.runId = runId;
     }

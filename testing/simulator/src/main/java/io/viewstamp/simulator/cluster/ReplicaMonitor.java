@@ -199,6 +199,7 @@ public final class ReplicaMonitor {
     }
 
     void onNodeStopped(String node) {
+        shutdowns.onRunEnded(node);
         for (Group group : groups.values()) {
             group.reportsByNode.remove(node);
             if (group.supersededNodes.remove(node)) {
@@ -289,6 +290,11 @@ public final class ReplicaMonitor {
     private void checkResumption(String node, long groupId) {
         ShutdownInvariant.Resumption resumption = shutdowns.recordResumption(node);
         scheduler.incrementCounter("resumption." + resumption);
+        ReplicaReport report = findReport(groupId, node);
+        if (report != null && report.status() == ReplicaStatus.RECOVERING) {
+            scheduler.incrementCounter("resumption.after_late_confirmation");
+            getGroup(groupId).invariants.forgetRecovery(node);
+        }
         if (resumption == ShutdownInvariant.Resumption.REPEATED) {
             reportViolation(
                     node + " resumed group " + groupId + " from a shutdown from which an earlier process had resumed");

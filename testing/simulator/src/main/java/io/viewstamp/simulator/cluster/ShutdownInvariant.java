@@ -13,6 +13,9 @@ final class ShutdownInvariant {
     /** By node, while its process has not opened yet. */
     private final Map<String, Start> startsByNode = new HashMap<>();
 
+    /** By node, from its opening to the end of its run. Witnesses may still confirm such a start. */
+    private final Map<String, Start> openedStartsByNode = new HashMap<>();
+
     private final Map<ByteBuffer, Shutdown> shutdownsByRecord = new HashMap<>();
 
     private final Set<Deposit> currentDeposits = new HashSet<>();
@@ -34,7 +37,7 @@ final class ShutdownInvariant {
     private static final class Shutdown {
         final String node;
         final Set<Long> recoveredGroupIds = new HashSet<>();
-        boolean followedByRun;
+        int laterRunCount;
 
         @Nullable
         SimulatedProcess resumedProcess;
@@ -54,6 +57,7 @@ final class ShutdownInvariant {
     /** A confirmed start that was killed after it had consumed its record continues in the next process on that disk. */
     void onStarted(String node, byte[] record, int diskReplacementCount, SimulatedProcess process) {
         Shutdown shutdown = shutdownsByRecord.get(ByteBuffer.wrap(record));
+        onRunEnded(node);
         Start previous = startsByNode.remove(node);
         boolean continues =
                 previous != null && previous.confirmed && previous.diskReplacementCount == diskReplacementCount;
@@ -79,13 +83,29 @@ final class ShutdownInvariant {
     }
 
     void onConfirmed(String node) {
-        startsByNode.computeIfPresent(
-                node, (_, start) -> new Start(start.shutdown, start.process, start.diskReplacementCount, true));
+        (isOpened(node) ? openedStartsByNode : startsByNode)
+                .computeIfPresent(
+                        node, (_, start) -> new Start(start.shutdown, start.process, start.diskReplacementCount, true));
     }
 
     void onOpened(String node) {
-        startsByNode.remove(node);
-        shutdownsByRecord.values().forEach(shutdown -> shutdown.followedByRun |= shutdown.node.equals(node));
+        openedStartsByNode.compute(node, (_, _) -> startsByNode.remove(node));
+        shutdownsByRecord.values().stream()
+                .filter(shutdown -> shutdown.node.equals(node))
+                .forEach(shutdown -> shutdown.laterRunCount++);
+    }
+
+    void onRunEnded(String node) {
+        openedStartsByNode.remove(node);
+    }
+
+    /** Returns true if the current run of {@code node} has opened from a clean shutdown. */
+    boolean isOpened(String node) {
+        return openedStartsByNode.containsKey(node);
+    }
+
+    private @Nullable Start findStart(String node) {
+        return (isOpened(node) ? openedStartsByNode : startsByNode).get(node);
     }
 
     void onRecovered(String node, long groupId) {
@@ -96,12 +116,12 @@ final class ShutdownInvariant {
 
     /** Returns true if {@code node} is starting from a shutdown after which it has recovered the group. */
     boolean isStartingSuperseded(String node, long groupId) {
-        Start start = startsByNode.get(node);
+        Start start = findStart(node);
         return start != null && start.shutdown.recoveredGroupIds.contains(groupId);
     }
 
     Resumption recordResumption(String node) {
-        Start start = startsByNode.get(node);
+        Start start = findStart(node);
         if (start == null) {
             return Resumption.WITHOUT_SHUTDOWN_RECORD;
         }
@@ -110,7 +130,10 @@ final class ShutdownInvariant {
             return Resumption.REPEATED;
         }
         shutdown.resumedProcess = start.process;
-        if (!shutdown.followedByRun) {
+        if (isOpened(node) && !start.confirmed) {
+            return Resumption.UNCONFIRMED;
+        }
+        if (shutdown.laterRunCount == (isOpened(node) ? 1 : 0)) {
             return Resumption.AFTER_SHUTDOWN;
         }
         return start.confirmed ? Resumption.AFTER_UNWITNESSED_RUN : Resumption.UNCONFIRMED;

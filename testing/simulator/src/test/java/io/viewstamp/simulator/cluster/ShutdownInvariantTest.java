@@ -43,6 +43,19 @@ class ShutdownInvariantTest {
         assertThat(invariant.recordResumption("n1")).isEqualTo(Resumption.REPEATED);
     }
 
+    @Test
+    void openedProcessResumesOnlyAfterAConfirmationAndOnlyOnce() {
+        startProcess(RECORD, 2);
+        invariant.onOpened("n1");
+        assertThat(invariant.recordResumption("n1")).isEqualTo(Resumption.UNCONFIRMED);
+        invariant.onConfirmed("n1");
+        assertThat(invariant.recordResumption("n1")).isEqualTo(Resumption.AFTER_UNWITNESSED_RUN);
+        startProcess(RECORD, 3);
+        invariant.onOpened("n1");
+        invariant.onConfirmed("n1");
+        assertThat(invariant.recordResumption("n1")).isEqualTo(Resumption.REPEATED);
+    }
+
     /** The confirmed process is killed after it has deleted its record, and before its replicas start. */
     @ParameterizedTest
     @CsvSource({"2, AFTER_UNWITNESSED_RUN", "3, WITHOUT_SHUTDOWN_RECORD"})

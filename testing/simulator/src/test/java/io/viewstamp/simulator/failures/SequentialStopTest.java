@@ -2,15 +2,16 @@ package io.viewstamp.simulator.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.disk.SimulatedDisk;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes get SIGTERM one after another, and keep their runtime directories. */
@@ -37,21 +38,70 @@ class SequentialStopTest extends ScriptedFailureTest {
         assertKeyIsServed();
     }
 
+    /** n1 and n2 cannot tell this from a copy of n2's disk having resumed through n3 and acknowledged writes. */
     @Test
-    @ExpectedFailure("after all nodes have stopped one after another, a majority without the last one may not serve")
-    void majorityWithoutTheLastNodeServes() {
+    void majorityWithoutTheLastNodeWaitsForIt() {
         nodes.subList(0, 2).forEach(ScriptedNode::start);
+        cluster.runForMillis(15_000);
+
+        NamespaceStatus status = cluster.getStatus("n1", "default");
+        assertThat(status.getServing()).isFalse();
+        assertThat(status.getRemedy()).isEqualTo("viewstamp node remove n3 --lost");
+        nodes.getLast().start();
+        assertKeyIsServed();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15000, false", "15000, true", "600000, false"})
+    void majorityServesIfTheLastNodeStartsLate(long delayMillis, boolean isRebooted) {
+        if (isRebooted) {
+            nodes.get(1).disk.losePower();
+        }
+        nodes.get(1).start();
+        cluster.runForMillis(delayMillis);
+        nodes.getLast().start();
+
         assertKeyIsServed();
     }
 
     @Test
-    @ExpectedFailure("a node that starts more than 3 s before its witnesses needs recovery")
-    void majorityServesIfTheLastNodeStartsLate() {
-        nodes.get(1).start();
-        cluster.runForMillis(15_000);
-        nodes.getLast().start();
-
+    void lateWitnessDoesNotConfirmAShutdownFromWhichAnotherProcessHasResumed() {
+        ScriptedNode node = nodes.get(1);
+        ScriptedNode witness = nodes.getLast();
+        SimulatedDisk.Backup copy = node.disk.createBackup();
+        witness.start();
+        node.start();
         assertKeyIsServed();
+        int expectedCount = node.countEvents(ProtocolEvent.RESUMED_FROM_DISK);
+
+        cluster.partition("n2");
+        node.restartFrom(copy);
+        cluster.runForMillis(15_000);
+        cluster.partition();
+        cluster.runForMillis(15_000);
+
+        assertThat(node.countEvents(ProtocolEvent.RESUMED_FROM_DISK)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void lateWitnessDoesNotEndARecoveryThatBeganBeforeTheShutdown() {
+        ScriptedNode node = nodes.get(1);
+        ScriptedNode witness = nodes.getLast();
+        witness.start();
+        node.restartEmpty();
+        cluster.runForMillis(5_000);
+        for (ScriptedNode running : List.of(node, witness)) {
+            running.requestStop();
+            cluster.waitUntil("the node has stopped", () -> !running.isRunning());
+        }
+        int expectedCount = node.countEvents(ProtocolEvent.RESUMED_FROM_DISK);
+
+        node.start();
+        cluster.runForMillis(15_000);
+        witness.start();
+        cluster.runForMillis(15_000);
+
+        assertThat(node.countEvents(ProtocolEvent.RESUMED_FROM_DISK)).isEqualTo(expectedCount);
     }
 
     @ParameterizedTest
