@@ -2,6 +2,7 @@ package io.viewstamp.cli;
 
 import io.viewstamp.cli.admin.BackupCommand;
 import io.viewstamp.cli.admin.BalancerCommands;
+import io.viewstamp.cli.admin.ConfirmRestartCommand;
 import io.viewstamp.cli.admin.InitCommand;
 import io.viewstamp.cli.admin.NamespaceCommands;
 import io.viewstamp.cli.admin.NodeCommands;
@@ -51,6 +52,7 @@ public final class Main {
             NamespaceCommands.class,
             NodeCommands.class,
             BalancerCommands.class,
+            ConfirmRestartCommand.class,
             PutCommand.class,
             GetCommand.class,
             CasCommand.class,

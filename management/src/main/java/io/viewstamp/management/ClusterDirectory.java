@@ -1,6 +1,7 @@
 package io.viewstamp.management;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,13 @@ public interface ClusterDirectory {
 
     @Nullable
     Member findMember(String node);
+
+    /** Returns null until the node has published its disk, which release 0.3.0 does not. */
+    @Nullable
+    NodeDisk findDisk(String node);
+
+    /** Returns true if this process has seen {@code node} dead for at least {@code duration}. */
+    boolean isDeadFor(String node, Duration duration);
 
     /** Returns false if the failure detector or the gossip layer currently considers {@code node} failed. */
     boolean isReachable(String node);

@@ -26,9 +26,6 @@ public interface ManagerHost {
     /** Like {@link #sendMessage}, for a seed whose name is unknown. */
     void sendMessageToAddress(String address, byte[] message);
 
-    /** Like {@link #sendMessage}, for a process of {@code node} at a former address. Neither side sees a connected peer. */
-    void sendOneWayMessage(String node, String address, byte[] message);
-
     /** Durably stores or replaces a record for the next {@link Manager#start}. */
     void storeRecord(String key, byte[] value, Runnable onDurable);
 
@@ -84,4 +81,10 @@ public interface ManagerHost {
 
     /** A node appeared, or its address, zone, process id, state or intent changed. */
     void onMemberChanged(Member member);
+
+    /** The record of the disk that holds a node's name, which may be this node's, was restored or changed. */
+    void onDiskChanged(NodeDisk disk);
+
+    /** Another disk has taken this node's name at {@code successorAddress}, so this process must end. */
+    void onOwnDiskSuperseded(String successorAddress);
 }

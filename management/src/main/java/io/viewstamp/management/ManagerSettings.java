@@ -1,11 +1,16 @@
 package io.viewstamp.management;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.UUID;
 
 /**
  * The identity and parameters of one node's manager.
  *
+ * @param diskId the random, non-zero id of the data directory
  * @param serviceAddresses addresses of further services of the node, which gossip spreads without reading them
  * @param seeds addresses, which may include this node's own
  * @param replacementTimeout how long a member has failed before it is replaced
@@ -17,6 +22,7 @@ import java.util.List;
  */
 public record ManagerSettings(
         String name,
+        long diskId,
         String address,
         String zone,
         List<String> serviceAddresses,
@@ -39,6 +45,7 @@ public record ManagerSettings(
     /** Creates settings with the default failure timeout and peer count. */
     public ManagerSettings(
             String name,
+            long diskId,
             String address,
             String zone,
             List<String> serviceAddresses,
@@ -46,6 +53,7 @@ public record ManagerSettings(
             Duration replacementTimeout) {
         this(
                 name,
+                diskId,
                 address,
                 zone,
                 serviceAddresses,
@@ -53,5 +61,11 @@ public record ManagerSettings(
                 replacementTimeout,
                 DEFAULT_FAILURE_TIMEOUT,
                 DEFAULT_PREFERRED_PEER_COUNT);
+    }
+
+    /** Returns a non-zero hash of {@code seeds} that ignores their order. */
+    public static long computeSeedsHash(List<String> seeds) {
+        byte[] sorted = String.join(",", new TreeSet<>(seeds)).getBytes(UTF_8);
+        return UUID.nameUUIDFromBytes(sorted).getMostSignificantBits() | 1;
     }
 }

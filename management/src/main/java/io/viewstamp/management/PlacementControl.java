@@ -35,6 +35,9 @@ public interface PlacementControl {
         setNodeIntent(node, intent, createIntentVersion(getNodeIntentVersion(node)));
     }
 
+    /** Removes {@code node} until it returns. */
+    void removeDeadNode(String node);
+
     /**
      * Moves the group to {@code members}, one step per epoch. The target is cleared when it is reached, or when one of
      * its nodes has to be replaced or has no room; an empty list cancels it.

@@ -25,6 +25,8 @@ final class TestNode implements ManagerHost {
     final Map<Long, LocalReplica> replicas = new TreeMap<>();
     final Set<String> contactedAddresses = new HashSet<>();
     String address;
+    long diskId;
+    String successorAddress = "";
     Manager manager;
     boolean running;
     long wallClockOffsetMicros;
@@ -53,6 +55,7 @@ final class TestNode implements ManagerHost {
         name = "n" + index;
         zone = "zone-" + index % cluster.zoneCount;
         address = "address-" + index;
+        diskId = index + 1L;
     }
 
     void start() {
@@ -60,6 +63,7 @@ final class TestNode implements ManagerHost {
         cluster.nodesByAddress.put(address, this);
         ManagerSettings settings = new ManagerSettings(
                 name,
+                diskId,
                 address,
                 zone,
                 List.of(),
@@ -79,6 +83,7 @@ final class TestNode implements ManagerHost {
     }
 
     void wipeDisk() {
+        diskId += 1000;
         records.clear();
         replicas.clear();
     }
@@ -150,11 +155,6 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
-    public void sendOneWayMessage(String node, String peerAddress, byte[] message) {
-        sendMessageToAddress(peerAddress, message);
-    }
-
-    @Override
     public void storeRecord(String key, byte[] value, Runnable onDurable) {
         schedule(2_000_000, () -> {
             records.put(key, value);
@@ -203,6 +203,14 @@ final class TestNode implements ManagerHost {
 
     @Override
     public void onMemberChanged(Member member) {}
+
+    @Override
+    public void onDiskChanged(NodeDisk disk) {}
+
+    @Override
+    public void onOwnDiskSuperseded(String address) {
+        successorAddress = address;
+    }
 
     private void scheduleInRun(long delayNanos, ArrayDeque<Runnable> backlog, Runnable action) {
         int scheduledRunNumber = runNumber;

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
     private static final int RECOVERED_REPLICA_COUNT = 3;
 
+    private static final String CONFIRMATION_COMMAND = "viewstamp confirm-restart";
+
     /** Selects those of {@code candidates} that should serve and do not. */
     static Outage of(ClusterStatus status, List<NamespaceStatus> candidates) {
         return new Outage(status, candidates.stream().filter(Outage::isAffected).toList());
@@ -50,7 +52,7 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
         // Groups whose causes differ only in the details after the colon share one sentence.
         Set<String> causes = new HashSet<>();
         groups.stream()
-                .filter(group -> group.getRemedy().isEmpty() || needsOperator(group))
+                .filter(group -> group.getRemedy().isEmpty() || needsOperator(group) || needsConfirmation(group))
                 .filter(group -> causes.add(group.getWaitingFor().split(":", 2)[0]))
                 .map(group -> "Waiting for " + group.getWaitingFor() + ".")
                 .limit(3)
@@ -105,7 +107,7 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
         List<NamespaceStatus> forced =
                 remedied.stream().filter(Outage::needsForce).toList();
         List<String> declarations = remedied.stream()
-                .filter(group -> !needsForce(group))
+                .filter(group -> !needsForce(group) && !needsConfirmation(group))
                 .flatMap(group -> Stream.of(group.getRemedy().split(" && ", -1)))
                 .distinct()
                 .toList();
@@ -121,6 +123,9 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
             removedNodes.addAll(failedNodes);
         }
         List<String> commands = new ArrayList<>();
+        if (remedied.stream().anyMatch(Outage::needsConfirmation)) {
+            commands.add(CONFIRMATION_COMMAND);
+        }
         removedNodes.forEach(node -> commands.add("viewstamp node remove " + node));
         commands.addAll(declarations);
         forced.forEach(group -> commands.add(group.getRemedy()));
@@ -136,6 +141,10 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
 
     private static boolean hasSurvivor(NamespaceStatus group) {
         return group.getMembersList().stream().anyMatch(member -> member.getOpNumber() > 0);
+    }
+
+    private static boolean needsConfirmation(NamespaceStatus group) {
+        return group.getRemedy().equals(CONFIRMATION_COMMAND);
     }
 
     private static boolean needsForce(NamespaceStatus group) {

@@ -20,6 +20,9 @@ public final class FeatureLevel {
     /** Of release 0.3.0, the only earlier release whose nodes can run beside this one. */
     public static final int PREVIOUS = 3;
 
+    /** A node of this level accepts confirm_restart, sets replaced replicas aside, and can drop uncommitted entries. */
+    public static final int DISK_IDENTITY = 4;
+
     public static final int CURRENT = 4;
 
     // The features of a namespace, each with the level that introduced it.

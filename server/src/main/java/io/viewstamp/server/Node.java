@@ -12,6 +12,7 @@ import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.shutdown.ShutdownClaim;
 import io.viewstamp.server.shutdown.WitnessClient;
 import io.viewstamp.server.transport.LogThrottle;
+import io.viewstamp.storage.DiskId;
 import io.viewstamp.storage.ShutdownRecord;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StorageEnvironment;
@@ -469,6 +470,14 @@ public final class Node {
                 close();
                 observer.onInternalError(cause);
             });
+        }
+
+        @Override
+        public void onDiskSuperseded(String successorAddress) {
+            controlLoop.execute(() -> stopWithError(new IOException(storageEnvironment.directory()
+                    + " is superseded, because another one has taken the name " + identity.name() + " at "
+                    + successorAddress + "; its data is kept. To use it instead, stop that node, and delete the file "
+                    + DiskId.FILE_NAME + " here")));
         }
 
         @Override

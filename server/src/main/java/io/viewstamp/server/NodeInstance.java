@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.security.Principal;
@@ -84,6 +85,8 @@ public final class NodeInstance {
         void onInternalError(Throwable cause);
 
         void onExitRequired(String message);
+
+        void onDiskSuperseded(String successorAddress);
     }
 
     public NodeInstance(
@@ -106,6 +109,9 @@ public final class NodeInstance {
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
         transport.setRunId(storage.getRunId());
+        transport
+                .getIdentities()
+                .setOwnIdentity(storage.getDiskId(), ManagerSettings.computeSeedsHash(identity.seeds()));
         transport.getWitnessTable().setObserver(observer);
         context = new HostingContext(
                 identity.name(),
@@ -137,7 +143,8 @@ public final class NodeInstance {
                 replicaLoops,
                 controlDurability,
                 clientRates::getBusiestClients,
-                clients::announceAddressChange);
+                clients::announceAddressChange,
+                supervisor::onDiskSuperseded);
     }
 
     private ControlPlane getControlPlane() {
@@ -306,6 +313,11 @@ public final class NodeInstance {
         @Override
         public void onControlConnected(String node, String address, long clusterId) {
             getControlPlane().onPeerConnected(node, address, clusterId);
+        }
+
+        @Override
+        public void onOwnDiskSuperseded(String successorAddress) {
+            supervisor.onDiskSuperseded(successorAddress);
         }
 
         @Override

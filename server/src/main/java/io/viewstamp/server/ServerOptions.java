@@ -64,6 +64,7 @@ public record ServerOptions(
         private List<String> etcdAddresses = List.of();
         private String httpAddress = "";
         private Duration replacementTimeout = Duration.ofSeconds(30);
+        private Duration removalTimeout = NodeIdentity.DEFAULT_REMOVAL_TIMEOUT;
         private @Nullable Path runtimeDirectory;
         private boolean trustDisk;
         private int eventLoopCount = getDefaultEventLoopCount();
@@ -107,6 +108,11 @@ public record ServerOptions(
 
         public Builder setReplacementTimeout(Duration replacementTimeout) {
             this.replacementTimeout = replacementTimeout;
+            return this;
+        }
+
+        public Builder setRemovalTimeout(Duration removalTimeout) {
+            this.removalTimeout = removalTimeout;
             return this;
         }
 
@@ -155,7 +161,8 @@ public record ServerOptions(
                             List.copyOf(etcdAddresses),
                             httpAddress,
                             List.copyOf(seeds),
-                            replacementTimeout),
+                            replacementTimeout,
+                            removalTimeout),
                     listenAddress,
                     dataDirectory,
                     runtimeDirectory,

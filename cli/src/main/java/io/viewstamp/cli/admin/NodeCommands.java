@@ -15,6 +15,9 @@ import picocli.CommandLine.Parameters;
         header = "Drain and remove nodes.",
         subcommands = {NodeCommands.Drain.class, NodeCommands.Resume.class, NodeCommands.Remove.class})
 public final class NodeCommands {
+    static final String PARTITION_WARNING = "If a forced recovery has continued the cluster behind a partition,"
+            + " the replaced groups will serve stale reads and lose writes.";
+
     @Command(name = "drain", header = "Move all replicas off a node.", description = AdminCommand.LONG_TIMEOUT_NOTE)
     static final class Drain extends AdminCommand {
         @Parameters(paramLabel = "NAME", description = "The node.")
@@ -66,10 +69,7 @@ public final class NodeCommands {
                 throw CommandException.ofUsage("--lost cannot be combined with --without-majority");
             }
             if (withoutMajority) {
-                confirmation.require(
-                        getTerminal(),
-                        "If a forced recovery has continued the cluster behind a partition,"
-                                + " the replaced groups will serve stale reads and lose writes.");
+                confirmation.require(getTerminal(), PARTITION_WARNING);
             }
             if (lost) {
                 confirmation.require(

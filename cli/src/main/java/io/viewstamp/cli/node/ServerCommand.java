@@ -70,6 +70,13 @@ public final class ServerCommand extends BaseCommand {
     Duration replacementTimeout;
 
     @Option(
+            names = "--removal-timeout",
+            paramLabel = "DURATION",
+            description = "How long a node without replicas is dead before it is removed. Default: 72h.")
+    @Nullable
+    Duration removalTimeout;
+
+    @Option(
             names = "--runtime-directory",
             paramLabel = "DIR",
             description = "A directory on tmpfs that lets a restarted process resume without recovery. Default:"
@@ -189,6 +196,9 @@ public final class ServerCommand extends BaseCommand {
                 .setRuntimeDirectory(runtimeDirectory)
                 .setTrustDisk(trustDisk)
                 .setEventLoopCount(eventLoopCount);
+        if (removalTimeout != null) {
+            builder.setRemovalTimeout(removalTimeout);
+        }
         if (replacementTimeout != null) {
             builder.setReplacementTimeout(replacementTimeout);
         }

@@ -44,6 +44,7 @@ public final class Disseminator {
     private final Messenger messenger;
     private final EntryStore store;
     private final Membership membership;
+    private final Runnable onExchangeCompleted;
     private final Map<String, QueuedEntry> queue = new LinkedHashMap<>();
 
     /** True once this node has held everything that some peer held. */
@@ -51,7 +52,13 @@ public final class Disseminator {
 
     private long nextExchangeNanos;
 
-    public Disseminator(ManagerHost host, Messenger messenger, EntryStore store, Membership membership) {
+    public Disseminator(
+            ManagerHost host,
+            Messenger messenger,
+            EntryStore store,
+            Membership membership,
+            Runnable onExchangeCompleted) {
+        this.onExchangeCompleted = onExchangeCompleted;
         this.host = host;
         this.messenger = messenger;
         this.store = store;
@@ -70,7 +77,7 @@ public final class Disseminator {
 
     public void onRootHash(String sender, long rootHash) {
         if (rootHash == store.getRootHash()) {
-            exchangeCompleted = true;
+            completeExchange();
         } else if (host.getNanoTime() - nextExchangeNanos >= 0) {
             nextExchangeNanos =
                     host.getNanoTime() + (exchangeCompleted ? EXCHANGE_INTERVAL_NANOS : FIRST_EXCHANGE_TIMEOUT_NANOS);
@@ -134,7 +141,7 @@ public final class Disseminator {
         }
         sendEntries(sender, notOffered);
         if (missingHashes.isEmpty()) {
-            exchangeCompleted = true;
+            completeExchange();
         } else {
             EntryHashes.Builder request = offer.toBuilder().clearHashes().addAllHashes(missingHashes);
             messenger.send(sender, Envelope.newBuilder().setEntryRequest(request));
@@ -156,7 +163,14 @@ public final class Disseminator {
         for (Entry entry : entries.getEntriesList()) {
             store.mergeEntry(entry, sender);
         }
-        exchangeCompleted |= entries.getCompletesExchange();
+        if (entries.getCompletesExchange()) {
+            completeExchange();
+        }
+    }
+
+    private void completeExchange() {
+        exchangeCompleted = true;
+        onExchangeCompleted.run();
     }
 
     public void sendEntries(String node, List<Entry> entries) {

@@ -60,10 +60,8 @@ public final class GroupDirectory {
         return List.copyOf(descriptors.values());
     }
 
-    List<GroupDescriptor> getDeletedGroupsOf(String node) {
-        return deletedDescriptors.values().stream()
-                .filter(group -> group.members().contains(node))
-                .toList();
+    public boolean isEmpty() {
+        return descriptors.isEmpty();
     }
 
     /** Returns the groups whose descriptor names this node. */

@@ -91,6 +91,19 @@ public final class Intents {
                         .setRemoved(intent == NodeIntent.REMOVED)));
     }
 
+    /** Keeps the draining flag, which applies again when the node returns. */
+    public void setAutomaticRemoval(String node, boolean removed, long processId) {
+        NodeIntentEntry previous = getNodeEntry(node);
+        store.publishEntry(Entry.newBuilder()
+                .setNodeIntent(previous.toBuilder()
+                        .setNode(node)
+                        .setProcessId(processId)
+                        // The next version only, so that an operator's concurrent command prevails.
+                        .setVersion(previous.getVersion() + 1)
+                        .setRemoved(removed)
+                        .setRemovalIsAutomatic(removed)));
+    }
+
     public List<String> getTargetMembers(long groupId) {
         return getTargetEntry(groupId).getMembersList();
     }

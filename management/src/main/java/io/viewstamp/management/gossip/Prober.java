@@ -8,7 +8,6 @@ import io.viewstamp.management.wire.Ack;
 import io.viewstamp.management.wire.Entries;
 import io.viewstamp.management.wire.Entry;
 import io.viewstamp.management.wire.Envelope;
-import io.viewstamp.management.wire.FormerAddress;
 import io.viewstamp.management.wire.IndirectAck;
 import io.viewstamp.management.wire.IndirectPing;
 import io.viewstamp.management.wire.MemberEntry;
@@ -46,7 +45,7 @@ public final class Prober {
     private final EntryStore store;
     private final Membership membership;
     private final Intents intents;
-    private final FormerAddresses formerAddresses;
+    private final NodeDisks disks;
     private final List<String> seeds;
     private final Map<String, Probe> probes = new LinkedHashMap<>();
     private final Set<String> replacedMembers = new HashSet<>();
@@ -59,14 +58,14 @@ public final class Prober {
             EntryStore store,
             Membership membership,
             Intents intents,
-            FormerAddresses formerAddresses,
+            NodeDisks disks,
             List<String> seeds) {
         this.host = host;
         this.messenger = messenger;
         this.store = store;
         this.membership = membership;
         this.intents = intents;
-        this.formerAddresses = formerAddresses;
+        this.disks = disks;
         this.seeds = seeds;
     }
 
@@ -202,10 +201,16 @@ public final class Prober {
         }
     }
 
+    /** A superseded process there may serve a replaced group, and know no running node. */
     private void notifyFormerAddress() {
-        List<FormerAddress> targets = formerAddresses.listAddresses(replacedMembers);
+        List<NodeDisks.FormerAddress> targets = disks.listFormerAddresses(replacedMembers).stream()
+                .filter(target -> membership.getEntries().stream()
+                        .noneMatch(entry -> entry.getAddress().equals(target.address()) && !entry.getSuspect()))
+                .toList();
         if (!targets.isEmpty() && drawRediscoveryPing(targets.size())) {
-            formerAddresses.sendDeletions(targets.get(host.getRandom().nextInt(targets.size())));
+            NodeDisks.FormerAddress target = targets.get(host.getRandom().nextInt(targets.size()));
+            Entries.Builder entries = Entries.newBuilder().addEntries(Entry.newBuilder().setNodeIntent(target.holderEntry()));
+            messenger.sendToAddress(target.address(), Envelope.newBuilder().setEntries(entries));
         }
     }
 

@@ -7,6 +7,7 @@ import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeDisk;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.PrimaryHint;
 import io.viewstamp.management.ReplicaController;
@@ -15,11 +16,11 @@ import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.Disseminator;
 import io.viewstamp.management.gossip.EntryRules;
 import io.viewstamp.management.gossip.EntryStore;
-import io.viewstamp.management.gossip.FormerAddresses;
 import io.viewstamp.management.gossip.GroupDirectory;
 import io.viewstamp.management.gossip.Intents;
 import io.viewstamp.management.gossip.LoadTable.NodeLoad;
 import io.viewstamp.management.gossip.Membership;
+import io.viewstamp.management.gossip.NodeDisks;
 import io.viewstamp.management.gossip.Prober;
 import io.viewstamp.management.placement.ClusterView;
 import io.viewstamp.management.placement.MemberSelector;
@@ -36,6 +37,7 @@ import io.viewstamp.management.wire.GroupEntry;
 import io.viewstamp.management.wire.MemberEntry;
 import io.viewstamp.management.wire.NodeIntentEntry;
 import io.viewstamp.management.wire.StoredRecord;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,7 @@ public final class GossipManager implements Manager {
     private final Membership membership;
     private final GroupDirectory directory;
     private final Intents intents;
-    private final FormerAddresses formerAddresses;
+    private final NodeDisks disks;
     private final Prober prober;
     private final Disseminator disseminator;
     private final FailureDetector detector;
@@ -82,9 +84,9 @@ public final class GossipManager implements Manager {
         membership = new Membership(settings, host, store, this::onMemberChanged);
         directory = new GroupDirectory(settings.name(), store);
         intents = new Intents(host, store);
-        formerAddresses = new FormerAddresses(host, messenger, store, membership, directory);
-        prober = new Prober(host, messenger, store, membership, intents, formerAddresses, settings.seeds());
-        disseminator = new Disseminator(host, messenger, store, membership);
+        disks = new NodeDisks(settings, host, store);
+        prober = new Prober(host, messenger, store, membership, intents, disks, settings.seeds());
+        disseminator = new Disseminator(host, messenger, store, membership, this::onExchangeCompleted);
         supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory);
         conditions = new NodeConditions(settings.name(), host, supervisor::isAnyLoading);
         detector = new FailureDetector(settings, host, messenger, conditions, this::onVerdictChanged);
@@ -104,6 +106,7 @@ public final class GossipManager implements Manager {
             }
         });
         startedEmpty = getClusterId() == 0;
+        disks.start();
         membership.start(controller.getFreeBytes(), controller.getFeatureLevel());
         controller.setClusterFeatureLevel(cluster.computeFeatureLevel());
         prober.start();
@@ -219,6 +222,22 @@ public final class GossipManager implements Manager {
     public @Nullable Member findMember(String node) {
         MemberEntry entry = membership.findEntry(node);
         return entry == null ? null : toMember(entry);
+    }
+
+    @Override
+    public @Nullable NodeDisk findDisk(String node) {
+        return disks.findDisk(node);
+    }
+
+    @Override
+    public boolean isDeadFor(String node, Duration duration) {
+        return membership.isDeadFor(node, duration.toNanos());
+    }
+
+    @Override
+    public void removeDeadNode(String node) {
+        MemberEntry member = membership.findEntry(node);
+        intents.setAutomaticRemoval(node, true, member == null ? 0 : member.getProcessId());
     }
 
     @Override
@@ -424,6 +443,13 @@ public final class GossipManager implements Manager {
         host.onClusterIdChanged(clusterId);
     }
 
+    /** An exchange with another empty node shows nothing of the cluster. */
+    private void onExchangeCompleted() {
+        if (!directory.isEmpty()) {
+            disks.onJoined();
+        }
+    }
+
     private void onEntryChanged(Entry entry, @Nullable String source, boolean restored) {
         if (!restored) {
             disseminator.floodEntry(entry, source);
@@ -435,13 +461,7 @@ public final class GossipManager implements Manager {
                 if (!member.getName().equals(settings.name())) {
                     messenger.setAddress(member.getName(), member.getAddress());
                 }
-                MemberEntry previous = membership.findEntry(member.getName());
                 membership.applyEntry(member);
-                if (previous != null
-                        && !member.getName().equals(settings.name())
-                        && !previous.getAddress().equals(member.getAddress())) {
-                    formerAddresses.publishAddress(previous);
-                }
                 if (member.getName().equals(settings.name()) && member.getSuspect() && source != null) {
                     // The ping carries the refutation. After a split, flooding would not reach the source's side.
                     prober.sendPing(source);
@@ -508,8 +528,8 @@ public final class GossipManager implements Manager {
     }
 
     private void onNodeIntentChanged(NodeIntentEntry entry) {
-        if (entry.hasFormerAddress()) {
-            formerAddresses.addAddress(entry.getFormerAddress());
+        if (entry.hasDisk()) {
+            disks.applyEntry(entry);
             return;
         }
         intents.applyEntry(entry);
@@ -522,6 +542,8 @@ public final class GossipManager implements Manager {
                         ? entry.getVersion() < startMicros
                         : entry.getProcessId() != getProcessId())) {
             setNodeIntent(settings.name(), NodeIntent.ACTIVE);
+        } else if (entry.getNode().equals(settings.name()) && entry.getRemovalIsAutomatic()) {
+            intents.setAutomaticRemoval(settings.name(), false, getProcessId());
         }
     }
 

@@ -7,10 +7,4 @@ public interface ControlNetwork {
 
     /** Sends to a seed whose name is unknown. A successful handshake causes {@link ControlPlane#onPeerConnected}. */
     void sendControlMessageToAddress(String address, byte[] message);
-
-    /**
-     * Sends to a process of {@code node} at a former {@code address}, unless that process has no cluster id. Causes
-     * {@link ControlPlane#onPeerConnected} on neither side.
-     */
-    void sendOneWayControlMessage(String node, String address, byte[] message);
 }

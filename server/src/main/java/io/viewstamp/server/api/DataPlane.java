@@ -1,5 +1,6 @@
 package io.viewstamp.server.api;
 
+import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Configuration;
@@ -22,6 +23,15 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
 
     /** While {@code removed} is true, no connection from this node makes an empty {@code node} join the cluster. */
     void setPeerRemoved(String node, boolean removed);
+
+    /** Returns the id of the data directory. */
+    long getDiskId();
+
+    /** Makes handshakes refuse the disks that {@code disk} has superseded, and invite an empty node with its seeds. */
+    void setPeerDisk(NodeDisk disk);
+
+    /** Ends the process, and keeps its data directory. */
+    void exitAsSuperseded(String successorAddress);
 
     /** Publishes the failure detector's verdict to all replicas. A node is reachable until stated otherwise. */
     void setReachable(String node, boolean reachable);

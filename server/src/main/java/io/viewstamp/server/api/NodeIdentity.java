@@ -10,6 +10,7 @@ import java.util.List;
  * @param httpAddress the HOST:PORT at which browsers reach its status page, or empty
  * @param seeds HOST:PORT addresses, which may include this node's own
  * @param replacementTimeout how long a member is dead before it is replaced
+ * @param removalTimeout how long a node without replicas is dead before it is removed
  */
 public record NodeIdentity(
         String name,
@@ -18,11 +19,19 @@ public record NodeIdentity(
         List<String> etcdAddresses,
         String httpAddress,
         List<String> seeds,
-        Duration replacementTimeout) {
+        Duration replacementTimeout,
+        Duration removalTimeout) {
+
+    public static final Duration DEFAULT_REMOVAL_TIMEOUT = Duration.ofDays(3);
 
     /** Describes a node without the etcd API and the HTTP listener. */
     public NodeIdentity(
             String name, String advertisedAddress, String zone, List<String> seeds, Duration replacementTimeout) {
-        this(name, advertisedAddress, zone, List.of(), "", seeds, replacementTimeout);
+        this(name, advertisedAddress, zone, List.of(), "", seeds, replacementTimeout, DEFAULT_REMOVAL_TIMEOUT);
+    }
+
+    public NodeIdentity withRemovalTimeout(Duration timeout) {
+        return new NodeIdentity(
+                name, advertisedAddress, zone, etcdAddresses, httpAddress, seeds, replacementTimeout, timeout);
     }
 }

@@ -82,6 +82,15 @@ final class CallHandler {
             case ESTIMATE_GROUP_ID -> estimateGroup(call.getEstimateGroupId()).thenApply(reply::setGroupInfo);
             case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
+            case CONFIRM_PROCESS_ID -> {
+                if (call.getConfirmProcessId() != context.directory().getProcessId()) {
+                    throw new ControlException(
+                            FailureCode.FAILED_PRECONDITION,
+                            "node " + context.identity().name() + " has restarted since this request began");
+                }
+                suspensions.confirmAllGroups();
+                yield Futures.completeEmpty().thenApply(reply::setDone);
+            }
             case TRANSFER_PRIMARY -> {
                 TransferPrimary transfer = call.getTransferPrimary();
                 dataPlane.transferPrimary(transfer.getGroupId(), transfer.getNode());
@@ -132,9 +141,11 @@ final class CallHandler {
     }
 
     private SurveyReply.Builder addControlState(SurveyReply survey) {
-        SurveyReply.Builder reply = survey.toBuilder().addAllAwaitedNodes(catalogHost.getAwaitedNodes());
+        SurveyReply.Builder reply =
+                survey.toBuilder().setDiskId(dataPlane.getDiskId()).addAllAwaitedNodes(catalogHost.getAwaitedNodes());
         reply.getReplicasBuilderList()
-                .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId())));
+                .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId()))
+                        .setConfirmationOverdue(suspensions.isConfirmationOverdue(replica.getGroupId())));
         return reply;
     }
 }

@@ -6,6 +6,7 @@ import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeDisk;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
@@ -17,6 +18,7 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.NodeHealth;
 import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.control.admin.DeadNodeRemover;
 import io.viewstamp.server.control.admin.RequestHandler;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
 import io.viewstamp.server.control.catalog.CatalogClient;
@@ -58,6 +60,7 @@ public final class ClusterController implements ControlPlane {
         Scheduler scheduler = new Scheduler(dataPlane);
         ManagerSettings settings = new ManagerSettings(
                 identity.name(),
+                dataPlane.getDiskId(),
                 identity.advertisedAddress(),
                 identity.zone(),
                 identity.etcdAddresses(),
@@ -82,7 +85,9 @@ public final class ClusterController implements ControlPlane {
         replicas.forEach(suspensions::onReplicaChanged);
         manager.start(
                 records, replicas.stream().map(ReplicaAdapter::toLocalReplica).toList());
+        suspensions.start(records, replicas);
         replicas.forEach(catalogHost::onReplicaChanged);
+        new DeadNodeRemover(context, manager, catalogHost).start();
     }
 
     @Override
@@ -197,8 +202,13 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
-        public void sendOneWayMessage(String node, String address, byte[] message) {
-            rpc.sendOneWayGossip(node, address, message);
+        public void onDiskChanged(NodeDisk disk) {
+            dataPlane.setPeerDisk(disk);
+        }
+
+        @Override
+        public void onOwnDiskSuperseded(String successorAddress) {
+            dataPlane.exitAsSuperseded(successorAddress);
         }
 
         @Override

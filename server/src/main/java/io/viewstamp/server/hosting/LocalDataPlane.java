@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -47,6 +48,7 @@ public final class LocalDataPlane implements DataPlane {
     private final DurabilityQueue durability;
     private final Supplier<List<ClientRate>> busiestClients;
     private final BiConsumer<String, String> addressChangeListener;
+    private final Consumer<String> supersessionListener;
     private final Set<String> unreachableNodes = new HashSet<>();
 
     public LocalDataPlane(
@@ -55,7 +57,9 @@ public final class LocalDataPlane implements DataPlane {
             List<ReplicaLoop> replicaLoops,
             DurabilityQueue durability,
             Supplier<List<ClientRate>> busiestClients,
-            BiConsumer<String, String> addressChangeListener) {
+            BiConsumer<String, String> addressChangeListener,
+            Consumer<String> supersessionListener) {
+        this.supersessionListener = supersessionListener;
         this.context = context;
         this.runtime = runtime;
         this.transport = context.transport();
@@ -99,7 +103,22 @@ public final class LocalDataPlane implements DataPlane {
 
     @Override
     public void setPeerRemoved(String node, boolean removed) {
-        transport.setRemoved(node, removed);
+        transport.getIdentities().setRemoved(node, removed);
+    }
+
+    @Override
+    public long getDiskId() {
+        return context.storage().getDiskId();
+    }
+
+    @Override
+    public void setPeerDisk(NodeDisk disk) {
+        transport.getIdentities().setDisk(disk);
+    }
+
+    @Override
+    public void exitAsSuperseded(String successorAddress) {
+        supersessionListener.accept(successorAddress);
     }
 
     @Override
@@ -119,11 +138,6 @@ public final class LocalDataPlane implements DataPlane {
     @Override
     public void sendControlMessageToAddress(String address, byte[] message) {
         transport.sendControlMessageToAddress(address, message);
-    }
-
-    @Override
-    public void sendOneWayControlMessage(String node, String address, byte[] message) {
-        transport.sendOneWayControlMessage(node, address, message);
     }
 
     @Override

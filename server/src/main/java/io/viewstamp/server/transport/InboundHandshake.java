@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -87,6 +88,7 @@ final class InboundHandshake implements ChannelListener {
                 .setNodeName(transport.getSettings().nodeName())
                 .build();
         String mismatch = findMismatch(hello, reply);
+        NodeDisk successor = transport.getIdentities().findSuccessor(hello.getPeer());
         if (mismatch != null) {
             logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
@@ -106,13 +108,20 @@ final class InboundHandshake implements ChannelListener {
                     .setWitnessed(transport.getWitnessTable().handleRequest(hello.getPeer()))
                     .build());
             channel.close();
+        } else if (successor != null) {
+            String problem = PeerIdentities.describeSupersession(successor);
+            logRefusal(problem, problem);
+            refuse(
+                    reply.toBuilder().setSuccessorAddress(successor.address()).build(),
+                    FailureCode.HANDSHAKE_MISMATCH,
+                    problem);
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");
         } else if (reply.getClusterId() == 0
                 && hello.getClusterId() != 0
-                && (hello.getExpectedNodeName().isEmpty() || hello.getPeer().getExpectedNodeRemoved())) {
-            // This address may have belonged to a seed or to a removed node of the peer's cluster.
+                && !transport.getIdentities().isOwnInvitation(hello.getPeer())) {
+            // This address may have belonged to a seed or to an earlier node of the peer's cluster.
             String problem = "node " + reply.getNodeName() + " joins cluster_id="
                     + Transport.formatClusterId(hello.getClusterId()) + " only through its own seeds";
             logRefusal(problem, problem);
@@ -193,11 +202,11 @@ final class InboundHandshake implements ChannelListener {
         Loop target =
                 control ? transport.getControlLoop() : replicaLoops.get(transport.getLoopIndex(peer.getLoopIndex()));
         channel.moveTo(target, () -> {
-            channel.send(reply);
+            channel.send(reply.toBuilder()
+                    .setDisk(transport.getIdentities().getOwnDisk())
+                    .setAdvertisedAddress(transport.getSettings().advertisedAddress())
+                    .build());
             transport.getConnections(target).addInbound(channel, hello);
-            if (peer.getOneWay()) {
-                return;
-            }
             transport.addAddressIfAbsent(peer.getNodeName(), peer.getAdvertisedAddress());
             TransportListener listener = transport.getListener();
             if (control) {

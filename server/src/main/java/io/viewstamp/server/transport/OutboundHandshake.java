@@ -1,7 +1,7 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello.Purpose;
@@ -22,7 +22,6 @@ final class OutboundHandshake implements ChannelListener {
     private final String node;
     private final String address;
     private final Purpose purpose;
-    private final boolean isOneWay;
     private final Consumer<Outcome> callback;
     private final FramedChannel channel;
     private boolean finished;
@@ -35,34 +34,21 @@ final class OutboundHandshake implements ChannelListener {
     record Failed(boolean refused) implements Outcome {}
 
     private OutboundHandshake(
-            Transport transport,
-            Loop loop,
-            String node,
-            String address,
-            Purpose purpose,
-            boolean isOneWay,
-            Consumer<Outcome> callback) {
+            Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
         this.transport = transport;
         this.channel = new FramedChannel(loop, transport.getLogThrottle());
         this.node = node;
         this.address = address;
         this.purpose = purpose;
-        this.isOneWay = isOneWay;
         this.callback = callback;
     }
 
-    /** @param node empty to accept any node */
+    /** @param node empty to accept any process, also a superseded one */
     static OutboundHandshake start(
             Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
-        OutboundHandshake handshake = new OutboundHandshake(transport, loop, node, address, purpose, false, callback);
+        OutboundHandshake handshake = new OutboundHandshake(transport, loop, node, address, purpose, callback);
         handshake.connect(loop);
         return handshake;
-    }
-
-    /** Connects to a process of {@code node} at a former {@code address}, on the control loop. */
-    static void startOneWay(Transport transport, String node, String address, Consumer<Outcome> callback) {
-        Loop loop = transport.getControlLoop();
-        new OutboundHandshake(transport, loop, node, address, Purpose.CONTROL, true, callback).connect(loop);
     }
 
     private void connect(Loop loop) {
@@ -88,11 +74,7 @@ final class OutboundHandshake implements ChannelListener {
 
     @Override
     public void onOpen() {
-        Hello.Builder hello = transport.createHello(channel.getLoop(), node, purpose).toBuilder();
-        if (isOneWay) {
-            hello.getPeerBuilder().setOneWay(true).setExpectedNodeRemoved(true);
-        }
-        channel.send(hello.build());
+        channel.send(transport.createHello(channel.getLoop(), node, purpose));
     }
 
     @Override
@@ -102,7 +84,7 @@ final class OutboundHandshake implements ChannelListener {
         String levelMismatch = transport.findLevelMismatch(reply.getNodeName(), reply.getFeatureLevel());
         if (reply.getFailure().getCode() == FailureCode.UNAVAILABLE) {
             fail(false, "the node has no cluster id");
-        } else if (reply.hasFailure()) {
+        } else if (reply.hasFailure() && reply.getSuccessorAddress().isEmpty()) {
             failWithMismatch(RemoteText.sanitize(reply.getFailure().getMessage()));
         } else if (reply.getProtocolVersion() != Limits.PROTOCOL_VERSION
                 || !Transport.isSameCluster(clusterId, reply.getClusterId())
@@ -124,8 +106,17 @@ final class OutboundHandshake implements ChannelListener {
             failWithMismatch(String.valueOf(e.getMessage()));
             return;
         }
-        if (!isOneWay) {
+        if (!reply.getSuccessorAddress().isEmpty()) {
+            transport.getListener().onOwnDiskSuperseded(RemoteText.sanitize(reply.getSuccessorAddress()));
+            fail(false, "this node is superseded");
+            return;
+        }
+        NodeDisk successor = transport.getIdentities().findSuccessor(reply);
+        if (successor == null) {
             transport.recordFeatureLevel(reply.getNodeName(), reply.getFeatureLevel());
+        } else if (!node.isEmpty()) {
+            failWithMismatch(PeerIdentities.describeSupersession(successor));
+            return;
         }
         finished = true;
         channel.getLoop().runGuarded(() -> callback.accept(new Accepted(channel, reply)));

@@ -4,7 +4,6 @@ import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
-import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.replication.Envelope;
@@ -18,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ public final class Transport {
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
     private final Map<String, PeerActivity> activities = new ConcurrentHashMap<>();
-    private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
+    private final PeerIdentities identities;
     private final LogThrottle logThrottle = new LogThrottle();
     private final WitnessTable witnessTable = new WitnessTable();
     private volatile int clusterFeatureLevel = FeatureLevel.UNKNOWN;
@@ -60,6 +58,7 @@ public final class Transport {
         this.settings = settings;
         this.network = runtime.getNetwork();
         this.listener = listener;
+        this.identities = new PeerIdentities(settings.nodeName);
         List<EventLoop> eventLoops = new ArrayList<>(runtime.getReplicaLoops());
         eventLoops.add(runtime.getControlLoop());
         for (EventLoop eventLoop : eventLoops) {
@@ -87,6 +86,10 @@ public final class Transport {
     /** Returns the index of a group's loop. Nodes with equal loop counts agree, so their messages need no hand-off. */
     public int getLoopIndex(long groupId) {
         return (int) Long.remainderUnsigned(groupId, loops.size() - 1);
+    }
+
+    public PeerIdentities getIdentities() {
+        return identities;
     }
 
     public WitnessTable getWitnessTable() {
@@ -133,15 +136,6 @@ public final class Transport {
         }
     }
 
-    /** Control loop. */
-    public void setRemoved(String node, boolean removed) {
-        if (removed) {
-            removedNodes.add(node);
-        } else {
-            removedNodes.remove(node);
-        }
-    }
-
     /** Control loop: {@code node} is reachable, so connections to it skip the rest of their backoff. */
     public void retryConnections(String node) {
         postToAllLoops(connections -> connections.retryNow(node));
@@ -166,18 +160,9 @@ public final class Transport {
             if (outcome instanceof OutboundHandshake.Accepted(var channel, var reply)) {
                 channel.send(frame, 0, frame.length);
                 channel.close();
+                if (identities.findSuccessor(reply) == null) {
                 listener.onControlConnected(reply.getNodeName(), address, reply.getClusterId());
-            }
-        });
-    }
-
-    /** Control loop. Opens a connection for this one message, and records nothing about its receiver. */
-    public void sendOneWayControlMessage(String node, String address, byte[] message) {
-        byte[] frame = createControlFrame(message);
-        OutboundHandshake.startOneWay(this, node, address, outcome -> {
-            if (outcome instanceof OutboundHandshake.Accepted accepted) {
-                accepted.channel().send(frame, 0, frame.length);
-                accepted.channel().close();
+}
             }
         });
     }
@@ -276,12 +261,12 @@ public final class Transport {
                 .setFeatureLevel(settings.featureLevel)
                 .setClusterId(clusterId)
                 .setExpectedNodeName(expectedNode)
-                .setPeer(PeerHello.newBuilder()
+                .setPeer(identities
+                        .createPeerHello(expectedNode)
                         .setNodeName(settings.nodeName)
                         .setAdvertisedAddress(settings.advertisedAddress)
                         .setPurpose(purpose)
                         .setRunId(runId)
-                        .setExpectedNodeRemoved(removedNodes.contains(expectedNode))
                         .setLoopIndex(loop.getIndex())
                         .setLoopCount(loops.size() - 1))
                 .build();

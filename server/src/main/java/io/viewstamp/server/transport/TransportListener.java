@@ -15,6 +15,9 @@ public interface TransportListener {
     /** Control loop: no process of {@code node} listens at its address. */
     void onControlRefused(String node);
 
+    /** Any loop: a peer knows that another data directory holds this node's name, at {@code successorAddress}. */
+    void onOwnDiskSuperseded(String successorAddress);
+
     /** Runs on {@code loop}, which need not be the group's. An exception closes the connection. */
     void onReplicationMessage(Loop loop, String node, long groupId, Envelope envelope) throws IOException;
 

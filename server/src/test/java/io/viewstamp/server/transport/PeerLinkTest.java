@@ -143,6 +143,11 @@ class PeerLinkTest {
         }
 
         @Override
+        public void onOwnDiskSuperseded(String successorAddress) {
+            events.add("superseded at " + successorAddress);
+        }
+
+        @Override
         public void onControlRefused(String node) {
             events.add("refused " + node);
         }

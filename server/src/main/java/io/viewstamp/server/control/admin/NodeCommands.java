@@ -42,8 +42,10 @@ final class NodeCommands {
 
     private final ControlContext context;
     private final PlacementControl placement;
+    private final RestartConfirmation restartConfirmation;
 
-    NodeCommands(ControlContext context, PlacementControl placement) {
+    NodeCommands(ControlContext context, PlacementControl placement, RestartConfirmation restartConfirmation) {
+        this.restartConfirmation = restartConfirmation;
         this.context = context;
         this.placement = placement;
     }
@@ -135,8 +137,8 @@ final class NodeCommands {
 
     /**
      * Like {@link #surveyNode}. Replaced nodes can be half of all, so for one that no group includes and no node reaches, a
-     * quorum of the catalog suffices if {@code withoutMajority} is true. A replaced catalog can have a quorum too, and the
-     * removal would confirm its groups, so only the operator can rule out a partition.
+     * quorum of the catalog suffices if {@code withoutMajority} is true. A replaced catalog can have a quorum too, and such a
+     * removal confirms its groups, so only the operator can rule out a partition.
      */
     CompletableFuture<ClusterSurvey> surveyForRemoval(String node, boolean withoutMajority) {
         return GossipExchange.pullState(
@@ -189,7 +191,10 @@ final class NodeCommands {
                         return setIntent(node, NodeIntent.REMOVED, binding);
                     }
                     placement.setNodeIntent(node, NodeIntent.REMOVED, binding.getIntentVersion());
-                    return GossipExchange.pushState(context).thenApply(_ -> Empty.getDefaultInstance());
+                    return restartConfirmation
+                            .createBinding()
+                            .thenCompose(restartConfirmation::confirmReplicas)
+                            .thenApply(_ -> Empty.getDefaultInstance());
                 });
     }
 

@@ -54,6 +54,7 @@ public final class RequestHandler {
     private final StatusReporter statusReporter;
     private final PlacementCommands placementCommands;
     private final NodeCommands nodeCommands;
+    private final RestartConfirmation restartConfirmation;
     private int runningRequestCount;
 
     public RequestHandler(
@@ -66,7 +67,8 @@ public final class RequestHandler {
         this.catalogRecovery = new CatalogRecovery(context, proposer, starter);
         this.statusReporter = new StatusReporter(context);
         this.placementCommands = new PlacementCommands(context, placement, starter);
-        this.nodeCommands = new NodeCommands(context, placement);
+        this.restartConfirmation = new RestartConfirmation(context);
+        this.nodeCommands = new NodeCommands(context, placement, restartConfirmation);
     }
 
     public void handle(Request request, Consumer<Response.Builder> responder) {
@@ -178,6 +180,13 @@ public final class RequestHandler {
                 yield runOnNode(request, node, binding -> nodeCommands.resume(node, binding));
             }
             case REMOVE_NODE -> removeNode(request, deadlineNanos);
+            case CONFIRM_RESTART -> {
+                context.requireCatalog();
+                yield runBound(
+                        request,
+                        restartConfirmation::createBinding,
+                        binding -> respondDone(restartConfirmation.confirmReplicas(binding)));
+            }
             case SET_BALANCER -> setBalancer(request);
             case BODY_NOT_SET -> throw Arguments.reject("the admin request has no body that this release knows");
         };

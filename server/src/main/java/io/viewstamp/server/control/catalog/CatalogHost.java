@@ -77,6 +77,11 @@ public final class CatalogHost {
         return primary == null ? List.of() : primary.getAwaitedNodes();
     }
 
+    /** Returns true on the catalog's primary, unless an absent node may be the only one that knows some group. */
+    public boolean knowsAllGroups() {
+        return primary != null && primary.isInventoryComplete();
+    }
+
     public CompletableFuture<Reply> handle(CatalogRequest request) {
         if (primary != null) {
             return primary.handle(request);

@@ -109,6 +109,10 @@ final class CatalogPrimary {
         store.close();
     }
 
+    boolean isInventoryComplete() {
+        return ready && inventory.isComplete();
+    }
+
     List<String> getAwaitedNodes() {
         return ready ? inventory.getAwaitedNodes() : List.of();
     }

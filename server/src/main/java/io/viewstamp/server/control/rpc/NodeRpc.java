@@ -81,11 +81,6 @@ public final class NodeRpc {
         sendToAddress(address, ControlMessage.newBuilder().setGossip(ByteString.copyFrom(message)));
     }
 
-    public void sendOneWayGossip(String node, String address, byte[] message) {
-        network.sendOneWayControlMessage(
-                node, address, encode(ControlMessage.newBuilder().setGossip(ByteString.copyFrom(message))));
-    }
-
     /** Fails the pending calls to {@code node} without waiting for their timeouts. */
     public void failCalls(String node) {
         pendingCalls.entrySet().stream()

@@ -108,8 +108,10 @@ public final class GroupHealth {
             default -> {
                 if (primary.getUnconfirmed()) {
                     status.setWaitingFor(
-                            "a majority of all nodes: its members have restarted, and must learn whether a forced recovery has replaced it;"
-                                    + " start the absent nodes or heal the network; remove nodes only if none runs behind a partition");
+                                    "a majority of all nodes: its members have restarted, and must learn whether a forced"
+                                            + " recovery has replaced it; start the absent nodes or heal the network; run the remedy"
+                                            + " only if no forced recovery has continued the cluster behind a partition")
+                            .setRemedy(primary.getConfirmationOverdue() ? "viewstamp confirm-restart" : "");
                 } else if (!context.directory()
                         .getSuccessorIds(descriptor.groupId())
                         .isEmpty()) {

@@ -12,11 +12,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps clients from a local replica whose group may have a successor: if its name has a later group, if a forced
@@ -24,14 +28,19 @@ import java.util.function.Function;
  *
  * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
  * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
- * that of a majority of all nodes, or until the catalog has confirmed the group. Replication and the control plane's requests
+ * that of a {@link ConfirmationQuorums quorum of nodes}, or until the catalog or an operator has confirmed the group.
+ * Replication and the control plane's requests
  * to the group are not affected, but an unconfirmed replica of the catalog runs no workflow and answers no look-up.
  */
 public final class GroupSuspensions {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupSuspensions.class);
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final long REPEAT_DELAY_MILLIS = 250;
     /** The nodes usually reply sooner, so that a restart of the cluster adds no load to the catalog. */
     private static final long CATALOG_DELAY_MILLIS = 2_000;
+
+    /** Running nodes, or the catalog, have replied by then. */
+    private static final long OVERDUE_MILLIS = 5_000;
 
     private static final int MAX_NODES_PER_POLL = 8;
 
@@ -39,14 +48,14 @@ public final class GroupSuspensions {
     private final DataPlane dataPlane;
     private final Function<List<Long>, CompletableFuture<List<Long>>> catalogConfirmer;
     private final Runnable onCatalogConfirmed;
+    private final ConfirmationQuorums quorums;
     private final Set<Long> localGroupIds = new HashSet<>();
     private final Set<Long> retiredGroupIds = new HashSet<>();
     private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
-    // The nodes that have replied since the latest replica started.
-    private final Set<String> repliedNodes = new HashSet<>();
     // The nodes with a call in progress, or with one that has just ended.
     private final Set<String> polledNodes = new HashSet<>();
     private boolean polling;
+    private long overdueNanos;
     private long nextCatalogPollNanos;
     private boolean catalogPollRunning;
 
@@ -59,6 +68,18 @@ public final class GroupSuspensions {
         this.onCatalogConfirmed = onCatalogConfirmed;
         this.context = context;
         this.dataPlane = dataPlane;
+        this.quorums = new ConfirmationQuorums(context, dataPlane);
+    }
+
+    /** Called once the manager has restored its state, and {@link #onReplicaChanged} has received {@code replicas}. */
+    public void start(Map<String, byte[]> records, List<HostedReplica> replicas) {
+        quorums.start(
+                records,
+                replicas.stream()
+                        .filter(replica -> !replica.report().stateLost())
+                        .map(HostedReplica::groupId)
+                        .filter(localGroupIds::contains)
+                        .collect(Collectors.toSet()));
     }
 
     /** A survey can report a replica before {@link #onReplicaChanged} has. */
@@ -66,38 +87,60 @@ public final class GroupSuspensions {
         return unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId);
     }
 
+    public boolean isConfirmationOverdue(long groupId) {
+        return unconfirmedGroupIds.contains(groupId) && context.scheduler().isExpired(overdueNanos);
+    }
+
     /** A group that this process creates has no earlier history. */
     public void onGroupCreated(long groupId) {
         localGroupIds.add(groupId);
+        quorums.markConfirmed(List.of(groupId));
+    }
+
+    /** An operator has ruled out that a forced recovery has replaced any local group. */
+    public void confirmAllGroups() {
+        if (!unconfirmedGroupIds.isEmpty()) {
+            LOG.warn(
+                    "An operator has confirmed the groups {} on node {}",
+                    unconfirmedGroupIds,
+                    context.identity().name());
+            confirmGroups(List.copyOf(unconfirmedGroupIds));
+        }
     }
 
     /** A replaced group can add any node as a member, so what this process has heard earlier confirms no new replica. */
     public void onReplicaChanged(HostedReplica replica) {
         long groupId = replica.groupId();
         if (replica.report().status() == ReplicaStatus.RETIRED) {
-            retiredGroupIds.add(groupId);
-        } else if (retiredGroupIds.remove(groupId)) {
-            localGroupIds.remove(groupId);
+            if (tryForgetGroup(groupId)) {
+                retiredGroupIds.add(groupId);
+                updateSuspension(groupId);
+            }
+            return;
         }
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         if ((group != null && group.deleted()) || !localGroupIds.add(groupId)) {
             return;
         }
+        retiredGroupIds.remove(groupId);
         unconfirmedGroupIds.add(groupId);
-        repliedNodes.clear();
-        repliedNodes.add(context.identity().name());
         if (!polling) {
             polling = true;
+            overdueNanos = context.scheduler().computeDeadline(OVERDUE_MILLIS);
             nextCatalogPollNanos = context.scheduler().computeDeadline(CATALOG_DELAY_MILLIS);
             context.scheduler().schedule(0, () -> pollNodes(0));
         }
         updateSuspension(groupId);
     }
 
+    private boolean tryForgetGroup(long groupId) {
+        unconfirmedGroupIds.remove(groupId);
+        quorums.forgetGroup(groupId);
+        return localGroupIds.remove(groupId);
+    }
+
     public void onGroupChanged(GroupDescriptor group) {
-        if (group.deleted() && localGroupIds.remove(group.groupId())) {
-            retiredGroupIds.remove(group.groupId());
-            unconfirmedGroupIds.remove(group.groupId());
+        if (group.deleted() && (tryForgetGroup(group.groupId()) || retiredGroupIds.remove(group.groupId()))) {
             // The collection follows the deletion on the replica's loop, so no request reaches the replica in between.
             dataPlane.collectReports(_ -> dataPlane.setSuspension(group.groupId(), null));
         }
@@ -110,13 +153,13 @@ public final class GroupSuspensions {
 
     /** A node that has just started need not wait for its next poll. */
     public void onPeerConnected(String node) {
-        if (!unconfirmedGroupIds.isEmpty() && !repliedNodes.contains(node)) {
+        if (!unconfirmedGroupIds.isEmpty() && quorums.listAwaitedNodes().contains(node)) {
             pollNode(node);
         }
     }
 
     private void pollNodes(int maxNonMemberCount) {
-        checkMajority();
+        confirmGroups(quorums.listGroupsWithQuorum());
         polling = !unconfirmedGroupIds.isEmpty();
         if (!polling) {
             return;
@@ -130,8 +173,8 @@ public final class GroupSuspensions {
                 .filter(Objects::nonNull)
                 .forEach(group -> nodes.addAll(group.members()));
         // The members usually suffice, and a connection to every node is costly in a large cluster.
-        List<String> others = new ArrayList<>(context.getNodeNames());
-        others.removeIf(node -> repliedNodes.contains(node) || polledNodes.contains(node));
+        List<String> others = new ArrayList<>(quorums.listAwaitedNodes());
+        others.removeAll(polledNodes);
         Collections.shuffle(others, context.scheduler().getRandom());
         nodes.addAll(others.subList(0, Math.min(others.size(), maxNonMemberCount)));
         nodes.remove(context.identity().name());
@@ -153,7 +196,7 @@ public final class GroupSuspensions {
                         confirmedIds -> {
                             catalogPollRunning = false;
                             nextCatalogPollNanos = context.scheduler().computeDeadline(CATALOG_DELAY_MILLIS);
-                            confirmedIds.orElse(List.of()).forEach(this::confirmGroup);
+                            confirmGroups(confirmedIds.orElse(List.of()));
                         },
                         _ -> {});
     }
@@ -168,41 +211,39 @@ public final class GroupSuspensions {
                         survey -> {
                             context.scheduler().schedule(REPEAT_DELAY_MILLIS, () -> polledNodes.remove(node));
                             if (survey.hasReplied(node)) {
-                                repliedNodes.add(node);
-                                survey.getConfirmedGroupIds(node).forEach(this::confirmGroup);
-                                checkMajority();
+                                quorums.addReply(
+                                        node,
+                                        Objects.requireNonNull(
+                                                        survey.getReplies().get(node))
+                                                .getDiskId());
+                                confirmGroups(survey.getConfirmedGroupIds(node));
+                                confirmGroups(quorums.listGroupsWithQuorum());
                             }
                         },
                         _ -> polledNodes.remove(node));
     }
 
-    private void checkMajority() {
-        List<String> nodes = context.getNodeNames();
-        // A node without a catalog has yet to learn which nodes exist.
-        if (context.findCatalog() != null
-                && 2 * nodes.stream().filter(repliedNodes::contains).count() > nodes.size()) {
-            List.copyOf(unconfirmedGroupIds).forEach(this::confirmGroup);
-        }
-    }
-
-    private void confirmGroup(long groupId) {
-        if (unconfirmedGroupIds.remove(groupId)) {
-            updateSuspension(groupId);
-            if (ControlPlane.isCatalogGroup(groupId)) {
-                onCatalogConfirmed.run();
-            }
+    private void confirmGroups(List<Long> groupIds) {
+        List<Long> confirmedIds =
+                groupIds.stream().filter(unconfirmedGroupIds::contains).toList();
+        confirmedIds.forEach(unconfirmedGroupIds::remove);
+        quorums.markConfirmed(confirmedIds);
+        confirmedIds.forEach(this::updateSuspension);
+        if (confirmedIds.stream().anyMatch(ControlPlane::isCatalogGroup)) {
+            onCatalogConfirmed.run();
         }
     }
 
     private void updateSuspension(long groupId) {
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         GroupDescriptor current = group == null ? null : context.directory().findDescriptor(group.namespace());
+        boolean isLocal = localGroupIds.contains(groupId) || retiredGroupIds.contains(groupId);
         String reason = null;
         if (unconfirmedGroupIds.contains(groupId)) {
             reason = "node " + context.identity().name() + " has not reached a majority of the nodes since its start";
-        } else if (localGroupIds.contains(groupId) && current != null && current.groupId() > groupId) {
+        } else if (isLocal && current != null && current.groupId() > groupId) {
             reason = "namespace " + current.namespace() + " has the later group_id=" + current.groupId();
-        } else if (localGroupIds.contains(groupId)
+        } else if (isLocal
                 && !context.directory().getSuccessorIds(groupId).isEmpty()) {
             reason = "a forced recovery of group_id=" + groupId + " waits for the catalog";
         }

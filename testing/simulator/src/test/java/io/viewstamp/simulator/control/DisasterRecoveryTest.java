@@ -16,7 +16,6 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.server.budget.ResourceLimits;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -439,7 +438,6 @@ class DisasterRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("A replaced node that returns takes its name back from its successor")
     void returningMembersDoNotSupersedeTheirSuccessors() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         var _ = recoverWithReusedNames(cluster);
@@ -468,6 +466,7 @@ class DisasterRecoveryTest {
     private static long recoverWithReusedNames(ScriptedCluster cluster) {
         cluster.runForMillis(1_000);
         List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).expectExit());
         cluster.runForMillis(10_000);
         List.of("n1", "n2").forEach(node -> cluster.addNode(node, node + "-successor", List.of("n3")));
         cluster.runForMillis(10_000);

@@ -77,6 +77,10 @@ public final class Requests {
                 .setForceRecovery(NamespaceName.newBuilder().setNamespace(namespace));
     }
 
+    static AdminRequest.Builder confirmRestart() {
+        return AdminRequest.newBuilder().setConfirmRestart(Empty.getDefaultInstance());
+    }
+
     static AdminRequest.Builder list() {
         return AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance());
     }

@@ -46,6 +46,7 @@ import java.util.stream.IntStream;
 /** Simulated nodes n1, n2, ..., and a client that sends each request to a chosen node, without retries. */
 public final class ScriptedCluster {
     static final long CLUSTER_ID = 42;
+    static final Duration REMOVAL_TIMEOUT = Duration.ofMinutes(15);
     private static final String ABSENT_NODE = "absent";
 
     public final Scheduler scheduler;
@@ -148,8 +149,9 @@ public final class ScriptedCluster {
     void addNode(String name, String host, List<String> seedNodes) {
         List<String> seeds =
                 seedNodes.stream().map(SimulatedNetwork::getAddress).toList();
-        NodeIdentity identity =
-                new NodeIdentity(name, SimulatedNetwork.getAddress(host), "", seeds, Duration.ofHours(1));
+        NodeIdentity identity = new NodeIdentity(
+                        name, SimulatedNetwork.getAddress(host), "", seeds, Duration.ofHours(1))
+                .withRemovalTimeout(REMOVAL_TIMEOUT);
         nodes.put(host, new ScriptedNode(this, host, identity, random.split()));
         getNode(host).start();
     }

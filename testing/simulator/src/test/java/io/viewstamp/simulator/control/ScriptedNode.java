@@ -50,6 +50,8 @@ public final class ScriptedNode {
     private int overloadedCount;
     private int largestCommandBytes;
     private boolean checkpointDamaged;
+    private boolean isExitExpected;
+    private String exitMessage = "";
     private @Nullable RuntimeException restartFailure;
 
     ScriptedNode(ScriptedCluster cluster, String host, NodeIdentity identity, SplittableRandom random) {
@@ -68,6 +70,7 @@ public final class ScriptedNode {
     public void start() {
         SimulatedProcess started = new SimulatedProcess(cluster.scheduler, host, random.split());
         runtime = new SimulatedNodeRuntime(started, cluster.network, replicaLoopCount);
+        runtime.setExitHandler(message -> onExit(started, message));
         NodeObserver observer = new NodeObserver() {
             @Override
             public void onReplicaChanged(long groupId, ReplicaReport report) {
@@ -118,8 +121,34 @@ public final class ScriptedNode {
                 observer);
         process = started;
         var _ = node.start().exceptionally(error -> {
-            observer.onInternalError(error);
+            if (isExitExpected) {
+                onExit(started, error.getMessage());
+            } else {
+                observer.onInternalError(error);
+            }
             return null;
+        });
+    }
+
+    /** From now on, a process that exits by itself does not fail the test. */
+    public void expectExit() {
+        isExitExpected = true;
+    }
+
+    /** Returns the reason for which a process last exited by itself, or an empty string. */
+    public String getExitMessage() {
+        return exitMessage;
+    }
+
+    private void onExit(SimulatedProcess exiting, String message) {
+        if (!isExitExpected) {
+            cluster.scheduler.reportFailure(new AssertionError(host + " exited: " + message));
+        }
+        exitMessage = message;
+        cluster.scheduler.schedule(0, () -> {
+            if (exiting.isAlive()) {
+                kill();
+            }
         });
     }
 

@@ -10,7 +10,6 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResolveRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -163,7 +162,6 @@ class StaleGossipTest {
     }
 
     @Test
-    @ExpectedFailure("A node that has missed a removal makes an empty node with that name and address join")
     void emptyNodeDoesNotJoinThroughANodeThatHasMissedTheRemoval() {
         List.of("n7", "n8").forEach(node -> cluster.addNode(node, List.of("n1")));
         cluster.runForMillis(2_000);

@@ -1,0 +1,83 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.management.NodeDisk;
+import io.viewstamp.protocol.DiskVersion;
+import io.viewstamp.protocol.PeerHello;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What handshakes check beyond a node's name: its disk, and for an empty node its seeds. Thread-safe. */
+public final class PeerIdentities {
+    private final String ownName;
+    private final Map<String, NodeDisk> disksByNode = new ConcurrentHashMap<>();
+    private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
+    private volatile DiskVersion ownDisk = DiskVersion.getDefaultInstance();
+    private volatile long ownSeedsHash;
+
+    PeerIdentities(String ownName) {
+        this.ownName = ownName;
+    }
+
+    /** Called before the first connection. */
+    public void setOwnIdentity(long diskId, long seedsHash) {
+        ownDisk = DiskVersion.newBuilder().setDiskId(diskId).build();
+        ownSeedsHash = seedsHash;
+    }
+
+    /** Control loop. */
+    public void setDisk(NodeDisk disk) {
+        disksByNode.put(disk.node(), disk);
+        if (disk.node().equals(ownName) && disk.diskId() == ownDisk.getDiskId()) {
+            ownDisk = ownDisk.toBuilder().setVersion(disk.version()).build();
+        }
+    }
+
+    public void setRemoved(String node, boolean removed) {
+        if (removed) {
+            removedNodes.add(node);
+        } else {
+            removedNodes.remove(node);
+        }
+    }
+
+    DiskVersion getOwnDisk() {
+        return ownDisk;
+    }
+
+    /** Returns a hello with this node's disk and what it knows of {@code expectedNode}. */
+    PeerHello.Builder createPeerHello(String expectedNode) {
+        NodeDisk expected = disksByNode.get(expectedNode);
+        return PeerHello.newBuilder()
+                .setDisk(ownDisk)
+                .setExpectedNodeRemoved(removedNodes.contains(expectedNode))
+                .setExpectedSeedsHash(expected == null ? 0 : expected.seedsHash());
+    }
+
+    /** Returns true if the sender's cluster has a member with this node's name and configuration. */
+    boolean isOwnInvitation(PeerHello peer) {
+        return !peer.getExpectedNodeRemoved() && peer.getExpectedSeedsHash() == ownSeedsHash;
+    }
+
+    /** Returns the disk that has superseded the sender of {@code hello}, or null. */
+    @Nullable
+    NodeDisk findSuccessor(PeerHello hello) {
+        return findSuccessor(hello.getNodeName(), hello.getDisk(), hello.getAdvertisedAddress());
+    }
+
+    @Nullable
+    NodeDisk findSuccessor(HelloReply reply) {
+        return findSuccessor(reply.getNodeName(), reply.getDisk(), reply.getAdvertisedAddress());
+    }
+
+    private @Nullable NodeDisk findSuccessor(String node, DiskVersion disk, String address) {
+        NodeDisk holder = disksByNode.get(node);
+        return holder != null && holder.supersedes(disk.getDiskId(), disk.getVersion(), address) ? holder : null;
+    }
+
+    static String describeSupersession(NodeDisk successor) {
+        return "another data directory has superseded that of node " + successor.node() + ", at " + successor.address();
+    }
+}
