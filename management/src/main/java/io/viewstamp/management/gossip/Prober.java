@@ -209,7 +209,8 @@ public final class Prober {
                 .toList();
         if (!targets.isEmpty() && drawRediscoveryPing(targets.size())) {
             NodeDisks.FormerAddress target = targets.get(host.getRandom().nextInt(targets.size()));
-            Entries.Builder entries = Entries.newBuilder().addEntries(Entry.newBuilder().setNodeIntent(target.holderEntry()));
+            Entries.Builder entries =
+                    Entries.newBuilder().addEntries(Entry.newBuilder().setNodeIntent(target.holderEntry()));
             messenger.sendToAddress(target.address(), Envelope.newBuilder().setEntries(entries));
         }
     }

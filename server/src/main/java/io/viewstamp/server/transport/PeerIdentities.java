@@ -1,8 +1,8 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.DiskVersion;
+import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello;
 import java.util.Map;
 import java.util.Set;

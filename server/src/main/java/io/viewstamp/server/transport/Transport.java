@@ -161,8 +161,8 @@ public final class Transport {
                 channel.send(frame, 0, frame.length);
                 channel.close();
                 if (identities.findSuccessor(reply) == null) {
-                listener.onControlConnected(reply.getNodeName(), address, reply.getClusterId());
-}
+                    listener.onControlConnected(reply.getNodeName(), address, reply.getClusterId());
+                }
             }
         });
     }

@@ -1,9 +1,9 @@
 package io.viewstamp.server.control.admin;
 
-import io.viewstamp.protocol.Empty;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.PlacementControl;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.server.control.catalog.CatalogHost;
 import io.viewstamp.server.control.cluster.ControlContext;

@@ -243,8 +243,7 @@ public final class GroupSuspensions {
             reason = "node " + context.identity().name() + " has not reached a majority of the nodes since its start";
         } else if (isLocal && current != null && current.groupId() > groupId) {
             reason = "namespace " + current.namespace() + " has the later group_id=" + current.groupId();
-        } else if (isLocal
-                && !context.directory().getSuccessorIds(groupId).isEmpty()) {
+        } else if (isLocal && !context.directory().getSuccessorIds(groupId).isEmpty()) {
             reason = "a forced recovery of group_id=" + groupId + " waits for the catalog";
         }
         dataPlane.setSuspension(groupId, reason);
