@@ -16,3 +16,5 @@ empty node has no state that could differ. A wiped member must join, also if its
 `StaleGossipTest.emptyNodeDoesNotJoinThroughANodeThatHasMissedTheRemoval` is expected to fail; a node of an earlier release sends the same handshake as the node in that test.
 
 **Cost.** `PeerHello` has one more field, and each control connection to a removed node is preceded by a client connection.
+
+**Fixed later.** "No fix is possible" was wrong: the empty node does have state that can differ, namely its configuration. An invitation now carries a [hash of the seeds](../decisions/disk-identity.md).

@@ -39,3 +39,5 @@ and acknowledge a deletion. An unconfirmed catalog now answers nothing and runs 
 **A node that had once reached a majority confirmed every later replica,** as did a former member. A model found this in a review. If
 that node was cut off during the recovery, the replaced group could add it as a member, and then served again. Each new replica now
 needs its own confirmation (`ForcedRecoveryTest.nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).
+
+**Later.** The nodes that count are [frozen at the restart](../decisions/restart-confirmation.md), and the open case is a stated assumption.

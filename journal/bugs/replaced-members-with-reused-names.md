@@ -16,3 +16,5 @@ expected to fail, two do so, and both groups then report lost state. No fix was 
 **Tests.** `DisasterRecoveryTest.replacedMembersWithReusedNamesRefuseClients` failed before, and also checks that the successors keep serving. See also its `emptyNodeAtTheFormerAddressOfAReplacedMemberDoesNotJoin`.
 
 **Cost.** One small permanent record for each former address. After a forced recovery, the cluster keeps making up to two attempts a second to connect to each former address of its members.
+
+**Replaced later** by [disk ids](../decisions/disk-identity.md), which also keep the returning process from taking the name back.

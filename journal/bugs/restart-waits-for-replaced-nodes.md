@@ -32,3 +32,5 @@ proves nothing either, since they can return and do this while the others are do
 
 **Test.** `ForcedRecoveryTest.completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead` and, for the upgrade,
 `GroupSuspensionsTest.upgradedMemberOfACompleteGroupServesAlthoughTheOtherNodesAreDead` are expected to fail.
+
+**Later.** Dead nodes are removed by themselves, and `confirm-restart` ends the wait. The rest is a [stated limit](../decisions/restart-confirmation.md).

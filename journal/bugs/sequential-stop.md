@@ -1,4 +1,4 @@
-# After nodes stop one after another, a running majority may not serve (partly open)
+# After nodes stop one after another, a running majority may not serve
 
 **Found by** the design of [clean shutdowns](../decisions/clean-shutdown.md), and shown on real processes by an independent tester (a model).
 
@@ -45,3 +45,16 @@ each is still confirmed at most once. The witness is then one that [missed a run
 **Tests.** `SequentialStopTest`, which failed before. `majorityWithoutTheLastNodeServes` and `majorityServesIfTheLastNodeStartsLate` are expected to fail.
 
 **Cost.** A start takes up to 3 s longer if most of its witnesses are down.
+
+## The late confirmation
+
+It was built as the list above describes (`ShutdownClaim`, `Replica.onDiskVerified`). A start now waits only for three refused connections, as after a reboot, so the special wait of 3 s and its cost are gone.
+The node opens, recovers, and asks its absent witnesses twice a second, until they decide or no replica is still recovering.
+
+One condition was missing from the list. A recovering replica adopts a higher incarnation of itself from any crash vector, without choosing one. It must not resume under that, so the stored
+incarnation must be unchanged too.
+
+Waiting longer before the start was rejected: the node would not listen, so neither a group recovery nor `node remove --lost` could reach it.
+
+A process that is restarted before its witnesses return has lost the claim, and recovers. The argument under "What cannot be fixed" was checked again and holds, since a copy that resumes through n3 leaves no trace
+on n1 or n2. The guarantees state that wait, and `SequentialStopTest.majorityWithoutTheLastNodeWaitsForIt` tests it.

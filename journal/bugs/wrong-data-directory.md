@@ -1,4 +1,4 @@
-# A start with a wrong data directory marks the intact disk as old (open)
+# A start with a wrong data directory marks the intact disk as old
 
 **Found by:** An independent tester (a model).
 
@@ -11,3 +11,5 @@ a state loss, and every group waited for `force-recover`.
 Refusing an empty directory beside a watermark stops the documented start of a wiped node. A safe fix must keep the earlier watermark, and revoke it before the new run stores or sends anything.
 
 **Test.** `WrongDataDirectoryTest.intactDiskIsCurrentAfterAStartWithAnEmptyDirectory`, an expected failure.
+
+**Fixed later.** The second idea works once the runtime directory names the [id and the path](../decisions/disk-identity.md) of the data directory: a wiped directory no longer holds the id.

@@ -1,0 +1,48 @@
+# Which nodes confirm a restarted member
+
+## Problem
+
+A restarted replica [refuses clients](../bugs/replaced-majority-serves.md) until it knows that no forced recovery has replaced its group. Replies from a majority of the known
+nodes sufficed, but that set could change after the restart. Three of six nodes that returned behind a partition served their replaced group as soon as an empty node joined them, and
+the manual even recommended that. Conversely, [nodes that had been dead for months](../bugs/restart-waits-for-replaced-nodes.md) counted against the majority.
+
+## Rules
+
+1. At the first restart after its last confirmation, a replica durably freezes the known nodes with their [disk ids](disk-identity.md) (`ConfirmationQuorums`). Later joins, removals and restarts do not change them.
+2. A majority of them must reply with the same disks. Or else all of them must reply, each with its disk or at its address.
+3. A replica that was never confirmed, or has lost its state, has no such nodes. Only a confirmed member, the catalog or an operator confirms it.
+4. `confirm-restart` overrides the wait. It is bound to the processes that run when it begins.
+5. The catalog's primary removes a node that has been dead for 72 hours and is a member of no group, while a majority replies (`DeadNodeRemover`).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Freeze names only | An empty node with the name of an absent one counts, and has forgotten the recovery (`replacedGroupRefusesClientsAfterAnEmptyNodeTakesAKnownName`). |
+| Count only the same disks | If half of the nodes are wiped while the others restart, no group has lost more than f members, all nodes run, and yet an operator is needed. Hence "all of them", as in a group recovery. |
+| Drop a wiped node from the frozen set | Three of six become three of five. |
+| A gossiped flag for nodes that have joined a confirmed cluster | A node that kept running on the wrong side sets it for any number of empty ones. |
+| Let a new member freeze the nodes that it knows | The replaced group repairs itself onto an empty node, which knows the enlarged set, confirms itself, and then confirms the others (`newMemberOfAReplacedGroupDoesNotConfirmItAfterItsOwnRestart`). Hence rule 3. |
+| Store the unconfirmed groups instead of the confirmed ones | A replica can be durable before its record, and would count as confirmed after a crash. |
+| One frozen set for the whole node | A group that was confirmed meanwhile would later be judged by an older, smaller cluster. |
+| Any node removes dead ones | A rebuilt catalog takes a removal to mean that the node's groups are gone, and would free their names (`nodeThatARebuiltCatalogAwaitsIsNotRemoved`). |
+| Store how long a node has been dead | Needs the wall clock or a periodic write. Without it, a restart of the catalog's primary only postpones a removal, so it was not built. |
+
+## What no server can decide
+
+Take nodes A, B and C, where A and B are down. In one execution C dies too. In the other, C force-recovers the group on new nodes, and is then cut off. A and B restart with the same disks and
+receive the same messages, which is none from anybody else. If they serve, they are wrong in the second execution. If they wait, a cluster of three does not survive one failure across a restart.
+
+I looked for a way out on the other side. A forced recovery could require half of the old nodes, but then a cluster of three that has lost two could never be recovered, which is the case that the command exists for.
+A lease that A and B must renew after a restart needs C again. So the guarantees state the assumption "Replaced members", and `force-recover` names the absent members.
+When the partition heals, the replaced replicas are [set aside](forced-recovery.md#set-aside-replicas), so their writes can still be exported.
+
+With three of six nodes the same two executions exist, and the answer is the other one: they wait. Half cannot suffice, because the other half can recover. That wait is stated with the cases that need an operator.
+
+## Cost
+
+| Item | Cost |
+|---|---|
+| The record | One WAL record at each start, and one when replicas are created, confirmed or retired: about 3 bytes for each replica, and 45 for each frozen node |
+| Availability | Empty nodes no longer end the wait, so one more situation needs a command. |
+| Removal | A scan of the member list every 5 s |
