@@ -39,7 +39,7 @@ public final class GuardedProcess {
             shift
             VIEWSTAMP_GUARDED=
             trap VIEWSTAMP_GUARDED=1 FPE
-            builtin printf viewstamp-start >|"/proc/$$/comm" || exit
+            builtin printf viewstamp/start >|"/proc/$$/comm" || exit
             until [[ $VIEWSTAMP_GUARDED ]]; do
               kill -STOP "$$" || exit
             done
@@ -52,6 +52,9 @@ public final class GuardedProcess {
             done
             exec -- "$@"
             """;
+
+    /** The start of /proc/PID/status while the script runs. No command has this name, because it contains a slash. */
+    private static final String SCRIPT_STATUS_PREFIX = "Name:\tviewstamp/start\n";
 
     private static final long MIN_MARKER = 1L << 61;
     private static final long REAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -123,7 +126,7 @@ public final class GuardedProcess {
             GuardedProcess guarded =
                     new GuardedProcess(process, sessionLeader, inheritedProcesses, marker, deadlineNanos.getAsLong());
             guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.FPE);
-            guarded.signalGroup(Signal.CONT);
+            guarded.resumeScript();
             return guarded;
         } catch (IOException e) {
             if (process != null) {
@@ -144,6 +147,16 @@ public final class GuardedProcess {
             }
         }
         return reaper.toHandle();
+    }
+
+    /** Repeats SIGCONT, because a script that another process has woken may test for SIGFPE before it arrives, and stop again. */
+    private void resumeScript() throws InterruptedException {
+        for (String status = readStatus(sessionLeader);
+                status.startsWith(SCRIPT_STATUS_PREFIX) && !status.contains("State:\tZ");
+                status = readStatus(sessionLeader)) {
+            signalGroup(Signal.CONT);
+            Thread.sleep(1);
+        }
     }
 
     public OutputStream getInputPipe() {
@@ -234,11 +247,16 @@ public final class GuardedProcess {
     }
 
     private static boolean isWaitingForStart(ProcessHandle process) {
+        String status = readStatus(process);
+        return status.startsWith(SCRIPT_STATUS_PREFIX) && status.contains("State:\tT");
+    }
+
+    /** Returns an empty string if the process has exited. */
+    private static String readStatus(ProcessHandle process) {
         try {
-            String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
-            return status.startsWith("Name:\tviewstamp-start\n") && status.contains("State:\tT");
+            return Files.readString(Path.of("/proc/" + process.pid() + "/status"));
         } catch (IOException e) {
-            return false; // It has exited.
+            return "";
         }
     }
 }

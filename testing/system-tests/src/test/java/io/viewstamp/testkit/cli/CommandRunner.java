@@ -94,7 +94,7 @@ final class CommandRunner implements AutoCloseable {
     /** Starts the JVM as bin/viewstamp does, but on this JVM's class path. bash expands shellArguments. */
     Process startThroughLauncher(Map<String, String> localeVariables, String shellArguments) {
         String script = """
-                root=..
+                root=../..
                 source $root/bin/lib/launcher.sh
                 JAVA_HOME=$0 class_path=$1 build_directory=$root/cli/src/main/resources/jvm
                 load_class_path() { :; }

@@ -265,6 +265,28 @@ class ElectTest {
         assertThat(outputFile).exists();
     }
 
+    @Test
+    void commandStartsIfItsScriptStopsAfterTheContinueSignal(@TempDir Path directory) throws Exception {
+        // The second stop stands for one that the script had decided on just before the JVM's signals arrived.
+        Path wrapper = Files.writeString(directory.resolve("bash"), """
+                #!/bin/sh
+                bash=$(PATH=${PATH#*:}; command -v bash)
+                [ "$4" = viewstamp ] || exec "$bash" "$@"
+                exec env 'BASH_FUNC_kill%%=() { builtin kill "$@"; echo resumed; builtin kill "$@"; }' "$bash" "$@"
+                """);
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+
+        Process elect = cli.startThroughLauncher(
+                Map.of("PATH", directory + ":" + System.getenv("PATH")),
+                "elect stopped-twice --ttl 60s -- sh -c 'exit 7'");
+
+        assertThat(CommandRunner.readLine(elect)).isEqualTo("resumed");
+        assertThat(elect.waitFor(CommandRunner.TIMEOUT))
+                .as("the command has run")
+                .isTrue();
+        assertThat(elect.exitValue()).isEqualTo(7);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"setsid", "bash"})
     void commandStartsAfterAStopBeforeItsStartScript(String program, @TempDir Path directory) throws Exception {
