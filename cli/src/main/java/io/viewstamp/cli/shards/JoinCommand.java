@@ -145,7 +145,9 @@ final class JoinCommand extends ClientCommand {
     private int stopWorker(ViewstampClient client, Member member) throws InterruptedException {
         boolean isReplaced = member.membership().isReplaced();
         boolean isRevoked = !isReplaced && !isStopping();
-        superviseUntil(client.closeAsync()::isDone);
+        CompletableFuture<Void> closed = client.closeAsync();
+        // The close stops waiting for a release that is queued in COMMAND for longer than the release timeout.
+        superviseUntil(() -> closed.isDone() && !started.join().holdsShards());
         started.join().closeInput();
         superviseFor(options.releaseTimeout);
         if (isRevoked) {

@@ -29,8 +29,6 @@ final class WorkerProcess {
     /** The fraction of the TTL that COMMAND then has to answer. */
     private static final double RESPONSE_MARGIN = 0.15;
 
-    private record Release(long deadlineNanos, CompletableFuture<Boolean> answered) {}
-
     private final long noDeadlineNanos =
             System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
     private final Duration releaseTimeout;
@@ -39,8 +37,11 @@ final class WorkerProcess {
     private final WorkerPipes pipes;
     private final Set<Integer> heldShards = new HashSet<>();
 
-    /** By shard, oldest first. */
-    private final SequencedMap<Integer, Release> releases = new LinkedHashMap<>();
+    /** The unanswered releases by shard, oldest first. Each future completes with the answer. */
+    private final SequencedMap<Integer, CompletableFuture<Boolean>> releases = new LinkedHashMap<>();
+
+    /** That of the oldest release. COMMAND may handle one event at a time, so a timeout starts once all earlier releases are answered. */
+    private long releaseDeadlineNanos;
 
     /** The session of the held shards. */
     private @Nullable Session session;
@@ -80,19 +81,19 @@ final class WorkerProcess {
 
     /** Returns when COMMAND has answered or its whole process tree has ended. */
     void releaseShard(int shard, boolean isHandoff) {
-        Release release;
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
         synchronized (this) {
             if (terminated || !heldShards.contains(shard)) {
                 return;
             }
-            release = new Release(System.nanoTime() + releaseTimeout.toNanos(), new CompletableFuture<>());
-            releases.put(shard, release);
+            releases.put(shard, answered);
             if (releases.size() == 1) {
+                startReleaseTimeout();
                 updateDeadline();
             }
             pipes.sendRelease(shard, isHandoff);
         }
-        release.answered().join();
+        answered.join();
     }
 
     /** Extends the deadline and returns the exit code, if any. Throws if COMMAND has missed the deadline. */
@@ -102,15 +103,19 @@ final class WorkerProcess {
             throw watchdogError;
         }
         if (process.hasDeadlinePassed()) {
-            Map.Entry<Integer, Release> oldest = releases.firstEntry();
             throw new CommandException(
                     ExitCode.UNAVAILABLE,
-                    oldest != null && System.nanoTime() - oldest.getValue().deadlineNanos() >= 0
-                            ? "COMMAND was ended because it did not release shard " + oldest.getKey()
-                                    + " within --release-timeout " + releaseTimeout.toMillis() + "ms"
+                    !releases.isEmpty() && System.nanoTime() - releaseDeadlineNanos >= 0
+                            ? "COMMAND was ended because it did not release shard "
+                                    + releases.firstEntry().getKey() + " within --release-timeout "
+                                    + releaseTimeout.toMillis() + "ms"
                             : "the session could not be renewed; COMMAND was ended because it still held shards");
         }
         return process.waitForExit(0);
+    }
+
+    synchronized boolean holdsShards() {
+        return !heldShards.isEmpty();
     }
 
     void closeInput() {
@@ -125,7 +130,7 @@ final class WorkerProcess {
     synchronized void terminateTree() throws InterruptedException {
         process.terminateTree(System.nanoTime() + Math.min(responseMarginNanos, releaseTimeout.toNanos()));
         terminated = true;
-        releases.values().forEach(release -> release.answered().complete(false));
+        releases.values().forEach(answered -> answered.complete(false));
     }
 
     CompletableFuture<?> whenOutputCopied() {
@@ -134,11 +139,18 @@ final class WorkerProcess {
 
     /** Ignores an answer without a request. */
     private synchronized void onReply(int shard) {
-        Release release = releases.remove(shard);
-        if (release != null) {
-            heldShards.remove(shard);
-            release.answered().complete(true);
+        if (!releases.containsKey(shard)) {
+            return;
         }
+        if (releases.firstEntry().getKey() == shard && !process.hasDeadlinePassed()) {
+            startReleaseTimeout();
+        }
+        heldShards.remove(shard);
+        releases.remove(shard).complete(true);
+    }
+
+    private void startReleaseTimeout() {
+        releaseDeadlineNanos = System.nanoTime() + releaseTimeout.toNanos();
     }
 
     /** Never throws, because a callback that ended early would let its shard move while COMMAND still holds it. */
@@ -146,9 +158,8 @@ final class WorkerProcess {
         long deadlineNanos = session == null || heldShards.isEmpty()
                 ? noDeadlineNanos
                 : session.getDeadlineNanos() + responseMarginNanos;
-        Map.Entry<Integer, Release> oldest = releases.firstEntry();
-        if (oldest != null && oldest.getValue().deadlineNanos() - deadlineNanos < 0) {
-            deadlineNanos = oldest.getValue().deadlineNanos();
+        if (!releases.isEmpty() && releaseDeadlineNanos - deadlineNanos < 0) {
+            deadlineNanos = releaseDeadlineNanos;
         }
         try {
             process.setDeadline(deadlineNanos);

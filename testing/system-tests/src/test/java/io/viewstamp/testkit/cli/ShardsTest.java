@@ -19,8 +19,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -161,6 +165,60 @@ class ShardsTest {
     }
 
     @Test
+    void eachReleaseOfASerialCommandGetsAWholeTimeout() throws Exception {
+        int shardCount = 300;
+        // The releases take at least 9 s in total.
+        Process worker = startWorker(
+                "bulk --shards " + shardCount + " --worker w --release-timeout 5s",
+                WORKER.replace("]]; then", "]]; then sleep 0.03"));
+        expectLines(
+                worker,
+                IntStream.range(0, shardCount)
+                        .mapToObj(shard -> "acquired " + shard)
+                        .toArray(String[]::new));
+
+        Signal.TERM.sendToProcess(worker.pid());
+
+        expectLines(
+                worker,
+                IntStream.range(0, shardCount)
+                        .mapToObj(shard -> "handoff " + shard)
+                        .toArray(String[]::new));
+        assertThat(worker.waitFor()).isEqualTo(7);
+    }
+
+    @Test
+    void shardsBehindAHungSerialCallbackAreStuckUntilItReturns() {
+        CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+        List<Integer> releasedShards = new CopyOnWriteArrayList<>();
+        ShardOptions options =
+                ShardOptions.defaults().withParallelCallbacks(false).withReleaseTimeout(Duration.ofSeconds(1));
+        try (Session session = namespace.openSession(Duration.ofSeconds(30))) {
+            CountDownLatch pendingAcquisitions = new CountDownLatch(3);
+            session.joinShardSet("serial", 3, "serial", options, new ShardListener() {
+                @Override
+                public void onAcquired(int shard, long token) {
+                    pendingAcquisitions.countDown();
+                }
+
+                @Override
+                public void onReleased(int shard) {
+                    releasedShards.add(shard);
+                    unblocked.join();
+                }
+            });
+            Polling.waitUntil("three acquisitions", CommandRunner.TIMEOUT, () -> pendingAcquisitions.getCount() == 0);
+            cli.run("shards drain serial serial").getText();
+
+            Polling.waitUntil("two stuck shards", CommandRunner.TIMEOUT, () -> countShards("serial", "stuck") == 2);
+            assertThat(releasedShards).hasSize(1);
+            unblocked.complete(true);
+            Polling.waitUntil("all releases", CommandRunner.TIMEOUT, () -> countShards("serial", "unowned") == 3);
+            assertThat(releasedShards).containsExactlyInAnyOrder(0, 1, 2);
+        }
+    }
+
+    @Test
     void exitOfTheCommandEndsTheMembership() throws Exception {
         Process worker =
                 startWorker("exiting --shards 1 --worker exiting --ttl 60s", "read -r _; printf %9000s x; exit 42");
@@ -214,6 +272,12 @@ class ShardsTest {
         return cli.startProcess(
                 Stream.concat(Stream.of(("shards join " + arguments + " -- bash -c").split(" ", -1)), Stream.of(script))
                         .toArray(String[]::new));
+    }
+
+    private int countShards(String shardSet, String state) {
+        JsonNode shards =
+                cli.run("shards status " + shardSet + " --json").getJson().get("shards");
+        return Collections.frequency(shards.findValuesAsText("state"), state);
     }
 
     private void expireSession(String holder) {
