@@ -80,6 +80,18 @@ class SecurityCommandsTest {
         assertThat(runCommand(2, "status --access-token-file DIR/token")).contains("needs --tls-ca");
     }
 
+    @Test
+    void clientCommandRefusesAWrongRevocationList() throws IOException {
+        runCommand(0, "certificates DIR --node n1");
+        Files.writeString(directory.resolve("revoked"), "0A:1B  # n2\n\nnode-n1.crt\n");
+
+        assertThat(runCommand(2, "status --tls-revocation-list DIR/revoked")).contains("needs --tls-ca");
+        assertThat(runCommand(2, "status --tls-ca DIR/ca.crt --tls-revocation-list DIR/revoked"))
+                .contains("line 3 of", "revoked is not a hexadecimal serial number");
+        assertThat(runCommand(2, "status --tls-ca DIR/ca.crt --tls-revocation-list DIR/absent"))
+                .contains("absent: no such file");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "ca.crt, node-n2.crt, node-n2.key, 'certificate of node n2, not node n1'",

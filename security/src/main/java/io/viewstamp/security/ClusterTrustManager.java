@@ -1,11 +1,13 @@
 package io.viewstamp.security;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Set;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -18,8 +20,14 @@ final class ClusterTrustManager implements X509TrustManager {
     private static final String AUTHENTICATION_TYPE = "UNKNOWN";
 
     private final X509TrustManager delegate;
+    private final Set<BigInteger> revokedSerialNumbers;
 
     ClusterTrustManager(Path caFile, byte[] content) throws IOException {
+        this(caFile, content, Set.of());
+    }
+
+    ClusterTrustManager(Path caFile, byte[] content, Set<BigInteger> revokedSerialNumbers) throws IOException {
+        this.revokedSerialNumbers = Set.copyOf(revokedSerialNumbers);
         try {
             KeyStore store = KeyStore.getInstance("JKS");
             store.load(null, null);
@@ -44,6 +52,13 @@ final class ClusterTrustManager implements X509TrustManager {
         Identity identity = verifyChain(chain, true);
         if (identity.kind() != Identity.Kind.NODE) {
             throw new CertificateException("the server has the certificate of " + identity + ", not of a node");
+        }
+        for (X509Certificate certificate : chain) {
+            if (revokedSerialNumbers.contains(certificate.getSerialNumber())) {
+                throw new CertificateException(
+                        "the certificate of %s is revoked: the revocation list has serial number %X"
+                                .formatted(identity, certificate.getSerialNumber()));
+            }
         }
     }
 

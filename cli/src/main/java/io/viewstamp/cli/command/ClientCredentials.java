@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** The options by which a client command trusts a cluster and identifies itself. None has a secret as its value. */
 final class ClientCredentials {
     static final List<String> OPTION_NAMES =
-            List.of("--tls-ca", "--tls-certificate", "--tls-key", "--access-token-file");
+            List.of("--tls-ca", "--tls-certificate", "--tls-key", "--access-token-file", "--tls-revocation-list");
 
     private static final String TOKEN_VARIABLE = "VIEWSTAMP_ACCESS_TOKEN";
 
@@ -48,6 +48,15 @@ final class ClientCredentials {
     @Nullable
     Path tokenFile;
 
+    @Option(
+            names = "--tls-revocation-list",
+            order = 98,
+            paramLabel = "FILE",
+            description =
+                    "Refuse nodes with these serial numbers, one per line. Default: $VIEWSTAMP_TLS_REVOCATION_LIST.")
+    @Nullable
+    Path revocationListFile;
+
     ClientBuilder configureClient(ClientBuilder builder, Map<String, String> environment) {
         String token = tokenFile != null
                 ? readToken(tokenFile)
@@ -59,13 +68,16 @@ final class ClientCredentials {
             if (certificateFile != null || !token.isEmpty()) {
                 throw CommandException.ofUsage("a certificate or an access token needs --tls-ca");
             }
+            if (revocationListFile != null) {
+                throw CommandException.ofUsage("--tls-revocation-list needs --tls-ca");
+            }
             return builder;
         }
         try {
             builder.tls(
                     certificateFile == null || keyFile == null
-                            ? ClientTls.loadFiles(caFile)
-                            : ClientTls.loadFiles(new TlsFiles(caFile, certificateFile, keyFile)));
+                            ? ClientTls.loadFiles(caFile, revocationListFile)
+                            : ClientTls.loadFiles(new TlsFiles(caFile, certificateFile, keyFile), revocationListFile));
         } catch (IOException e) {
             throw CommandException.ofUsage(CommandException.describe(e));
         }
@@ -75,7 +87,7 @@ final class ClientCredentials {
     /** Returns the variables that give a child process the same options. */
     Map<String, String> listVariables() {
         Map<String, String> variables = new HashMap<>();
-        @Nullable Path[] files = {caFile, certificateFile, keyFile, tokenFile};
+        @Nullable Path[] files = {caFile, certificateFile, keyFile, tokenFile, revocationListFile};
         for (int index = 0; index < files.length; index++) {
             Path file = files[index];
             if (file != null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.handler.ssl.SslContext;
+import io.viewstamp.cli.security.Credential;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
@@ -14,16 +15,18 @@ import io.viewstamp.security.Identity;
 import io.viewstamp.security.TlsFiles;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Callers that have no credential, or one that the operator has tried to revoke. */
 class UntrustedCallerTest extends SecuredClusterFixture {
@@ -75,34 +78,54 @@ class UntrustedCallerTest extends SecuredClusterFixture {
     }
 
     @Test
-    @ExpectedFailure("clients accept a revoked node certificate")
-    void clientSendsNoTokenToAServerWithARevokedNodeCertificate() throws Exception {
+    void clientSendsNoTokenToANodeInItsRevocationList(@TempDir Path listDirectory) throws Exception {
         TlsFiles stolen = credentials.issueCertificate(new Identity(Identity.Kind.NODE, "retired"));
-        revokeCertificate(stolen);
-        writeAccessFile();
-        waitForRefusal(stolen);
+        Path listFile = Files.writeString(listDirectory.resolve("revoked"), "# No certificate yet\n");
+        ClientTls tls = ClientTls.loadFiles(caFile, listFile);
         try (ServerSocket server = FixedKeyManager.createContext(stolen)
-                        .getServerSocketFactory()
-                        .createServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                ViewstampClient client = ViewstampClient.builder()
-                        .endpoints("127.0.0.1:" + server.getLocalPort())
-                        .tls(ClientTls.loadFiles(caFile))
-                        .accessToken(() -> WRITER_TOKEN)
-                        .timeout(Duration.ofSeconds(30))
-                        .build()) {
-            CompletableFuture<?> call = client.getNamespace("orders").getAsync("key");
-            server.setSoTimeout(1000);
-            byte[] hello = new byte[0];
-            while (hello.length == 0 && !call.isDone()) {
-                try (RawConnection connection = new RawConnection(server.accept())) {
-                    hello = connection.readFrame();
-                } catch (IOException _) {
-                    // The client also closes a connection whose handshake is slow, and then opens another.
-                }
-            }
-            client.abort();
-            assertThat(new String(hello, StandardCharsets.UTF_8)).doesNotContain(WRITER_TOKEN);
+                .getServerSocketFactory()
+                .createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(receiveHello(server, tls)).as("before the revocation").contains(WRITER_TOKEN);
+
+            Files.writeString(
+                    listFile,
+                    "serial=%X\r\n"
+                            .formatted(
+                                    Credential.readFiles(stolen).certificate().getSerialNumber()));
+            assertThat(receiveHello(server, tls)).as("after the revocation").isEmpty();
+
+            Files.writeString(listFile, "");
+            assertThat(receiveHello(server, tls))
+                    .as("while the file is rewritten")
+                    .isEmpty();
         }
+    }
+
+    /** Returns the first frame of a new client, or an empty string if that refuses {@code server}. */
+    private static String receiveHello(ServerSocket server, ClientTls tls) throws IOException {
+        try (ViewstampClient client = ViewstampClient.builder()
+                .endpoints("127.0.0.1:" + server.getLocalPort())
+                .tls(tls)
+                .accessToken(() -> WRITER_TOKEN)
+                .timeout(Duration.ofSeconds(30))
+                .build()) {
+            String hello = acceptHello(server, client.getNamespace("orders").getAsync("key"));
+            client.abort();
+            return hello;
+        }
+    }
+
+    private static String acceptHello(ServerSocket server, CompletableFuture<?> call) throws IOException {
+        server.setSoTimeout(1000);
+        byte[] hello = new byte[0];
+        while (hello.length == 0 && !call.isDone()) {
+            try (RawConnection connection = new RawConnection(server.accept())) {
+                hello = connection.readFrame();
+            } catch (IOException _) {
+                // The client also closes a connection whose handshake is slow, and then opens another.
+            }
+        }
+        return new String(hello, StandardCharsets.UTF_8);
     }
 
     private void waitForRefusal(TlsFiles files) throws Exception {
