@@ -169,10 +169,7 @@ public final class ClientBuilder {
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
             return new DefaultClient(
-                    new ClientCore(settings, loop, transport, randomSource),
-                    callbackExecutor,
-                    connectionListener,
-                    /* isSimulated= */ true);
+                    new ClientCore(settings, loop, transport, randomSource), callbackExecutor, connectionListener);
         }
         ClientTls channelTls = tls;
         NettyEnvironment netty = new NettyEnvironment(
@@ -181,9 +178,6 @@ public final class ClientBuilder {
                         ? channelInitializer
                         : channelInitializer.andThen((channel, address) -> channelTls.secureChannel(channel)));
         return new DefaultClient(
-                new ClientCore(settings, netty, netty, randomSource),
-                callbackExecutor,
-                connectionListener,
-                /* isSimulated= */ false);
+                new ClientCore(settings, netty, netty, randomSource), callbackExecutor, connectionListener);
     }
 }

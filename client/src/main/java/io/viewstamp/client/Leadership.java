@@ -51,7 +51,7 @@ public interface Leadership extends AutoCloseable {
     /** Stops leading before it returns, then resigns. After a timeout the client keeps retrying in the background. */
     CompletableFuture<Void> resignAsync();
 
-    /** Inside a shard callback that delays this shard's {@code onReleased}, returns at once; the release follows. */
+    /** For a shard, returns at once inside any shard callback; the release follows. */
     default void resign() {
         Blocking.call(this::resignAsync);
     }

@@ -93,8 +93,8 @@ public interface Session extends AutoCloseable {
 
     /**
      * Stops leading, waits for {@link ShardListener#onReleased} of each shard, then ends the session. It waits for the
-     * callbacks also if the session has already ended. The release timeout limits that wait, and the client's timeout
-     * starts after it.
+     * callbacks also if the session has already ended. The client's timeout starts after them. If a callback hangs and keeps
+     * shards, the future fails with an unknown outcome, and the close continues when that callback returns.
      */
     CompletableFuture<Void> closeAsync();
 

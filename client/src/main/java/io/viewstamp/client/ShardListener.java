@@ -5,9 +5,7 @@ package io.viewstamp.client;
  *
  * <p>The calls for one shard alternate and never overlap. Within a client that also holds across memberships and
  * sessions that have the same listener or the same worker name. Calls for different shards run in parallel if the set
- * was joined with {@link ShardOptions}, and otherwise one at a time. Only a call that hangs is not waited for: once it has
- * delayed another shard's release for twice the release timeout, and at least 15 s beyond it, that release runs beside it. Pauses of the
- * process do not count. {@link ShardOptions#withForcedRelease} turns this exception off.
+ * was joined with {@link ShardOptions}, and otherwise one at a time, even if one hangs.
  */
 public interface ShardListener {
     /** Starts work on {@code shard}. If it throws, {@code onReleased} follows and the shard is given up. */

@@ -56,15 +56,15 @@ public final class ShardOptions {
         return copyWith(copy -> copy.maxShards = OptionalInt.of(shardCount));
     }
 
-    /** Sets how long a callback may delay the release of its shard before the shard moves anyway. Default: 30 s. */
+    /** Sets how long the release of one shard may take, counted from the start of its callback. Default: 30 s. */
     public ShardOptions withReleaseTimeout(Duration timeout) {
         checkTimeout("releaseTimeout", timeout, Duration.ofMillis(1));
         return copyWith(copy -> copy.releaseTimeout = timeout);
     }
 
     /**
-     * Sets whether a shard moves at the release timeout although its callback still runs, and whether serial releases bypass a callback
-     * that hangs. Otherwise such a callback keeps those shards, which the set reports as stuck. Default: true.
+     * Sets whether a shard moves at the release timeout although its own callback still runs. Otherwise it stays, and the
+     * set reports it as stuck. A shard whose release has not started always stays. Default: true.
      */
     public ShardOptions withForcedRelease(boolean forced) {
         return copyWith(copy -> copy.forcedRelease = forced);

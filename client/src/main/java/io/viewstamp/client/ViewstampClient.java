@@ -23,7 +23,8 @@ public interface ViewstampClient extends AutoCloseable {
 
     /**
      * Waits for the listeners to release their shards, closes the sessions, so that successors are granted at once, and
-     * then the connections. Never fails.
+     * then the connections. Never fails. If a shard callback hangs and keeps shards, the future completes anyway, and the
+     * close continues when that callback returns.
      */
     CompletableFuture<Void> closeAsync();
 

@@ -3,11 +3,14 @@ package io.viewstamp.client;
 import static io.viewstamp.protocol.Command.BodyCase.JOIN_SHARD_SET;
 import static io.viewstamp.protocol.Request.BodyCase.WATCH_GRANTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.GrantsUpdate;
+import io.viewstamp.protocol.ReplacedMembership;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardMembershipInfo;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +19,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,11 +45,9 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     private final List<String> events = new CopyOnWriteArrayList<>();
 
     private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
-    private final ViewstampClient pooledClient = ViewstampClient.builder()
-            .endpoints("a:1")
-            .environment(loop, cluster)
-            .build();
-    private final Namespace pooledNamespace = pooledClient.getNamespace(ScriptedCluster.NAMESPACE);
+    private final ExecutorService singleThread = Executors.newSingleThreadExecutor();
+    private final ViewstampClient pooledClient = createBuilder().build();
+    private Namespace pooledNamespace = pooledClient.getNamespace(ScriptedCluster.NAMESPACE);
     private volatile Consumer<String> callbackBody = event -> {};
     private Session session;
     private Exchange grants;
@@ -53,6 +60,19 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     @Override
     public void onReleased(int shard, LossReason reason) {
         runCallback((reason.isHandoff() ? "released " : "lost ") + shard);
+    }
+
+    @Override
+    public void onReplaced() {
+        events.add("replaced");
+    }
+
+    private ClientBuilder createBuilder() {
+        return ViewstampClient.builder().endpoints("a:1").environment(loop, cluster);
+    }
+
+    private ViewstampClient createClient(Executor executor) {
+        return createBuilder().callbackExecutor(executor).build();
     }
 
     private void runCallback(String event) {
@@ -71,6 +91,11 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     @AfterEach
     void unblockCallbacks() {
         unblocked.complete(null);
+    }
+
+    @AfterEach
+    void stopExecutor() {
+        singleThread.shutdown();
     }
 
     private ShardMembership acquireShards(ShardOptions options, int shardCount) {
@@ -112,6 +137,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
                     events.add("resigned " + write.getCommand().getResign().getElection());
                 } else if (write.getCommand().hasCloseSession()) {
                     events.add("session closed");
+                } else if (write.getCommand().hasLeaveShardSet()) {
+                    events.add("left");
                 }
                 write.respondWithRevision(11);
             }
@@ -131,27 +158,6 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitForEvent("resigned s/0");
 
         assertThat(events).containsExactly("acquired 0", "released 0", "resigned s/0");
-    }
-
-    @Test
-    void serialReleasesBypassACallbackThatOutlastsTwoReleaseTimeouts() {
-        blockCallbacks("released 0");
-        acquireShards(SERIAL, 3);
-        requestReleases(0);
-        waitForEvent("released 0");
-        requestReleases(1, 2);
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("resigned s/0");
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
-        assertThat(a.takeWrites()).isEmpty();
-        assertThat(events).endsWith("released 0", "resigned s/0");
-        loop.advanceMillis(1);
-        waitForEvent("resigned s/2");
-
-        assertThat(events)
-                .contains("resigned s/0")
-                .containsSubsequence("released 1", "resigned s/1")
-                .containsSubsequence("released 1", "released 2", "resigned s/2");
     }
 
     /** Blocks the release of shard 0, and queues that of shard 1 behind it. */
@@ -174,45 +180,156 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
-    @ExpectedFailure("The releases behind a serial shard callback that hangs run beside it")
-    void serialCallbacksDoNotOverlapWhenOneHangs() {
-        queueBehindBlockedRelease(SERIAL);
-        loop.advanceMillis(10 * RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("resigned s/1");
-
-        assertThat(hasSecondReleaseStarted()).as("events=%s", events).isFalse();
-    }
-
-    @Test
-    @ExpectedFailure("The shards behind a serial shard callback that hangs move after two release timeouts, not one")
-    void shardBehindAHungCallbackMovesAfterOneReleaseTimeout() {
+    void serialCallbacksDoNotOverlapWhenOneHangs() throws InterruptedException {
         queueBehindBlockedRelease(SERIAL);
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
+        loop.advanceMillis(10 * RELEASE_TIMEOUT_MILLIS);
+        assertSecondReleaseWaits();
+        assertThat(a.takeWrites()).isEmpty();
 
-        // The virtual clock stands still, so no timeout lets the shard move.
-        waitUntil(Duration.ofSeconds(2), () -> events.contains("resigned s/1"));
+        unblockCallbacks();
+        waitForEvent("resigned s/1");
+        assertThat(events).endsWith("released 0", "resigned s/0", "released 1", "resigned s/1");
     }
 
     @Test
-    void pauseOfTheProcessDoesNotCountAsAHungCallback() throws InterruptedException {
+    void pauseOfTheProcessStartsNoSecondCallback() throws InterruptedException {
         queueBehindBlockedRelease(SERIAL);
         loop.pauseMillis(3 * RELEASE_TIMEOUT_MILLIS);
         waitForEvent("resigned s/0");
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        assertSecondReleaseWaits();
+        loop.advanceMillis(3 * RELEASE_TIMEOUT_MILLIS);
 
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitUntil(this::hasSecondReleaseStarted);
+        assertSecondReleaseWaits();
     }
 
     @Test
-    void repeatedPausesDoNotHideAHungCallback() {
+    void grantBehindAHungAcquisitionGoesToAnotherWorker() {
+        blockCallbacks("acquired 0");
+        acquireShards(SERIAL, 1);
+        grants.respond(createGrant("s/1", 10, false));
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
+        assertThat(a.takeWrites()).isEmpty();
+        loop.advanceMillis(1);
+        waitForEvent("resigned s/1");
+
+        unblockCallbacks();
+        grants.respond(createGrant("s/2", 10, false));
+        waitForEvent("acquired 2");
+        assertThat(events).containsExactly("acquired 0", "resigned s/1", "acquired 2");
+    }
+
+    @Test
+    void closeStopsWaitingForAHungCallbackAndContinuesAfterIt() {
         queueBehindBlockedRelease(SERIAL);
-        for (int pauseCount = 0; pauseCount < 20; pauseCount++) {
-            loop.pauseMillis(2000);
-            loop.advanceMillis(RELEASE_TIMEOUT_MILLIS / 10);
+        CompletableFuture<Void> sessionClosed = session.closeAsync();
+        CompletableFuture<Void> clientClosed = pooledClient.closeAsync();
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitUntil(() -> sessionClosed.isDone() && clientClosed.isDone() && events.contains("resigned s/0"));
+        assertThatThrownBy(sessionClosed::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+        assertThat(clientClosed).isCompleted();
+        assertThat(events).doesNotContain("resigned s/1", "session closed");
+
+        unblockCallbacks();
+        waitForEvent("session closed");
+        assertThat(events).containsSubsequence("released 1", "session closed");
+    }
+
+    @Test
+    void onReplacedWaitsForAHungSerialCallback() throws InterruptedException {
+        blockCallbacks("released 0");
+        acquireShards(SERIAL, 1);
+        grants.respond(Response.newBuilder()
+                .setWatchGrants(GrantsUpdate.newBuilder()
+                        .addReplacedMemberships(ReplacedMembership.newBuilder().setShardSet("s"))));
+        waitForEvent("released 0");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("left");
+        Thread.sleep(200);
+        assertThat(events).doesNotContain("replaced");
+
+        unblockCallbacks();
+        waitForEvent("replaced");
+    }
+
+    /** The releases are serial either by option, or because the executor has one thread. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void eachQueuedReleaseGetsAWholeTimeout(boolean parallel) {
+        Semaphore returns = new Semaphore(0);
+        pooledNamespace = createClient(singleThread).getNamespace(ScriptedCluster.NAMESPACE);
+        acquireShards(PARALLEL.withParallelCallbacks(parallel), 8);
+        callbackBody = event -> returns.acquireUninterruptibly();
+        requestReleases(0, 1, 2, 3, 4, 5, 6, 7);
+
+        for (int shard = 0; shard < 8; shard++) {
+            waitForEvent("released " + shard);
+            loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
+            assertThat(a.takeWrites()).isEmpty();
+            returns.release();
+            waitForEvent("resigned s/" + shard);
         }
-        waitUntil(this::hasSecondReleaseStarted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releaseThatTheExecutorDiscardsIsSubmittedAgain(boolean parallel) {
+        AtomicBoolean discardsNextTask = new AtomicBoolean();
+        pooledNamespace = createClient(task -> {
+                    if (!discardsNextTask.getAndSet(false)) {
+                        task.run();
+                    }
+                })
+                .getNamespace(ScriptedCluster.NAMESPACE);
+        acquireShards(PARALLEL.withParallelCallbacks(parallel), 1);
+        discardsNextTask.set(true);
+        requestReleases(0);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
+        assertThat(events).containsExactly("acquired 0");
+        loop.advanceMillis(1);
+        waitForEvent("resigned s/0");
+
+        assertThat(events).containsExactly("acquired 0", "released 0", "resigned s/0");
+    }
+
+    @Test
+    void parallelCallbacksResignEachOthersShardsWithoutWaiting() {
+        CompletableFuture<ShardMembership> joined = new CompletableFuture<>();
+        CountDownLatch pendingResignations = new CountDownLatch(2);
+        List<Leadership> ownerships = new ArrayList<>();
+        callbackBody = event -> {
+            if (event.startsWith("acquired")) {
+                joined.join();
+                ownerships.get(event.equals("acquired 0") ? 1 : 0).resign();
+                pendingResignations.countDown();
+                unblocked.join();
+            }
+        };
+        ShardMembership membership = acquireShards(PARALLEL, 2);
+        ownerships.add(membership.getOwnership(0).orElseThrow());
+        ownerships.add(membership.getOwnership(1).orElseThrow());
+        joined.complete(membership);
+
+        // The virtual clock stands still, so no timeout ends a wait.
+        waitUntil(() -> pendingResignations.getCount() == 0);
+        unblockCallbacks();
+        waitUntil(() -> events.containsAll(List.of("resigned s/0", "resigned s/1")));
+    }
+
+    @Test
+    void resignationReturnsWhileItsCallerHasTheOnlyThread() {
+        pooledNamespace = createClient(singleThread).getNamespace(ScriptedCluster.NAMESPACE);
+        Leadership first = acquireShards(PARALLEL, 1).getOwnership(0).orElseThrow();
+        callbackBody = event -> {
+            if (event.equals("acquired 1")) {
+                first.resign();
+                events.add("returned");
+            }
+        };
+        grants.respond(createGrant("s/1", 10, false));
+        waitForEvent("resigned s/0");
+
+        assertThat(events).endsWith("returned", "released 0", "resigned s/0");
     }
 
     @Test
@@ -238,30 +355,6 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitForEvent("resigned s/1");
     }
 
-    @Test
-    void listenerThatBlocksInEveryReleaseKeepsNoShard() {
-        blockCallbacks("released");
-        acquireShards(SERIAL, 8);
-        requestReleases(0);
-        waitForEvent("released 0");
-        requestReleases(1, 2, 3, 4, 5, 6, 7);
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("resigned s/0");
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("released 1");
-        assertThat(events).doesNotContain("released 2");
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitUntil(() ->
-                events.stream().filter(event -> event.startsWith("released")).count() == 8);
-        waitForEvent("resigned s/1");
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-
-        for (int shard = 0; shard < 8; shard++) {
-            waitForEvent("resigned s/" + shard);
-            assertThat(events).containsSubsequence("released " + shard, "resigned s/" + shard);
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void releaseAfterTheShardHasMovedIsNoHandoff(boolean parallel) {
@@ -273,13 +366,11 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         }
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
         waitForEvent("resigned s/1");
-        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("resigned s/0");
-        assertThat(events).contains("released 0").doesNotContain("released 1", "lost 1");
+        assertThat(events).doesNotContain("released 1", "lost 1");
         unblockCallbacks();
         waitUntil(() -> events.size() == 6);
 
-        assertThat(events).endsWith("lost 1");
+        assertThat(events).contains("lost 1").containsSubsequence("released 0", "resigned s/0");
     }
 
     @Test
@@ -345,7 +436,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
-    void burstOfShortCallbacksUsesFewThreads() {
+    void burstOfShortCallbacksUsesFewPlatformThreads() {
         Set<Thread> threads = ConcurrentHashMap.newKeySet();
         Object lock = new Object();
         long[] lastStartNanos = {System.nanoTime()};
@@ -353,7 +444,9 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         List<CompletableFuture<Void>> puts = Stream.generate(() -> pooledNamespace
                         .putAsync("key", "value")
                         .thenRun(() -> {
-                            threads.add(Thread.currentThread());
+                            if (Thread.currentThread().getName().equals("viewstamp-client-future")) {
+                                threads.add(Thread.currentThread());
+                            }
                             synchronized (lock) {
                                 long nowNanos = System.nanoTime();
                                 stallCount[0] += (nowNanos - lastStartNanos[0]) / 50_000_000;
@@ -366,7 +459,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitUntil(() -> puts.stream().allMatch(CompletableFuture::isDone));
 
         // Each stall of the machine may double the pool.
-        assertThat(threads.size()).isLessThan(150 << Math.min(stallCount[0], 10));
+        assertThat(threads.size()).isPositive().isLessThan(150 << Math.min(stallCount[0], 10));
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.viewstamp.client;
 
+import io.viewstamp.client.spi.SimulatedExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 
 /** Runs callbacks at once, except those that a test defers to simulate a slow listener. */
-final class DeferringExecutor implements Executor {
+final class DeferringExecutor implements SimulatedExecutor {
     private final VirtualLoop loop;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private boolean defersNextTask;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import io.viewstamp.client.spi.Transport;
+import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Empty;
@@ -47,6 +48,9 @@ final class ScriptedCluster implements Transport {
     Route route = createRoute(1, 0);
 
     /** While true, the primary acknowledges renewals by itself. */
+    boolean hasCatalog = true;
+
+    long lastProcessNumber;
     boolean renewsSessions = true;
 
     long nextClientId = 100;
@@ -260,6 +264,8 @@ final class ScriptedCluster implements Transport {
                                 .setFailure(Failure.newBuilder().setCode(FailureCode.NAMESPACE_NOT_FOUND));
             } else if (request.getWrite().getCommand().hasRegisterClient()) {
                 return Response.newBuilder().setWrite(CommandResult.newBuilder().setClientId(nextClientId++));
+            } else if (request.getAdmin().hasAllocateProcessNumber() && hasCatalog) {
+                return Response.newBuilder().setAdmin(AdminResponse.newBuilder().setProcessNumber(++lastProcessNumber));
             } else if (request.hasRenewSessions() && renewsSessions) {
                 return Response.newBuilder()
                         .setRenewSessions(RenewSessionsResponse.newBuilder()

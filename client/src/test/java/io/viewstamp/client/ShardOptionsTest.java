@@ -9,10 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
-import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
-import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -21,11 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a member tells the set at feature level 2, and how it reacts to a takeover. */
 class ShardOptionsTest extends ScriptedTest implements ShardListener {
@@ -137,23 +130,6 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
-    void onlyTheFirstJoinOfAClientDisplacesAHolder() {
-        Exchange first = sendJoin(OPTIONS);
-        assertThat(first.getCommand().getJoinShardSet().getIncarnation()).isZero();
-        first.reject(FailureCode.SESSION_NOT_FOUND);
-        Exchange second = sendJoin(OPTIONS);
-        assertThat(second.getCommand().getJoinShardSet().getIncarnation())
-                .isEqualTo(first.getCommand().getJoinShardSet().getSession().getGeneration());
-        acceptJoin(second);
-        grants.reject(FailureCode.SESSION_NOT_FOUND);
-        Exchange third = sendJoin(OPTIONS);
-        assertThat(third.getCommand().getJoinShardSet().getIncarnation()).isEqualTo(INCARNATION);
-        third.reject(Failure.newBuilder().setCode(FailureCode.ALREADY_EXISTS).setMessage("instance_id=pod-1"));
-        assertThat(getValue(joined).isReplaced()).isTrue();
-        assertThat(calls).containsExactly("replaced");
-    }
-
-    @Test
     void resignationsStateTheirReason() {
         acceptJoin(sendJoin(OPTIONS));
         grants.respond(createGrant("s/" + FAILING_SHARD, 10, false));
@@ -214,204 +190,5 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
         assertThatThrownBy(() -> sendJoin(ShardOptions.defaults().withRejoinTimeout(Duration.ofSeconds(1))))
                 .hasMessageContaining("needs an instanceId");
         assertThat(a.takeWrites()).isEmpty();
-    }
-
-    @Test
-    void joinOfASecondSetIsNotTheFirstJoinOfTheClient() {
-        Exchange first = sendJoin(OPTIONS);
-        CompletableFuture<ShardMembership> second = session.joinShardSetAsync("t", 4, "worker", OPTIONS, this);
-        loop.runDueTasks();
-        acceptJoin(first);
-
-        assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
-                .isEqualTo(INCARNATION);
-        assertThat(second).isNotDone();
-    }
-
-    @Test
-    void joinOfAnotherSetAfterALeaveIsAFirstJoin() {
-        acceptJoin(sendJoin(OPTIONS));
-        CompletableFuture<Void> left = getValue(joined).leaveAsync();
-        confirmCommands();
-        assertThat(left).isCompleted();
-
-        assertThat(session.joinShardSetAsync("t", 4, "worker", OPTIONS, this)).isNotDone();
-        assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
-                .isZero();
-    }
-
-    enum JoinFailure {
-        REFUSED,
-        TIMED_OUT_THEN_REFUSED,
-        TIMED_OUT_THEN_ACCEPTED,
-        CANCELLED_THEN_ACCEPTED
-    }
-
-    private void failJoin(String shardSet, JoinFailure failure) {
-        CompletableFuture<ShardMembership> failed = session.joinShardSetAsync(shardSet, 4, "worker", OPTIONS, this);
-        Exchange join = a.takeCommand(JOIN_SHARD_SET);
-        if (failure == JoinFailure.CANCELLED_THEN_ACCEPTED) {
-            failed.cancel(false);
-        } else if (failure != JoinFailure.REFUSED) {
-            failed.completeExceptionally(new TimeoutException());
-        }
-        loop.runDueTasks();
-        if (failure == JoinFailure.REFUSED || failure == JoinFailure.TIMED_OUT_THEN_REFUSED) {
-            join.reject(FailureCode.INVALID_ARGUMENT);
-        } else {
-            acceptJoin(join);
-            assertThat(confirmCommands()).containsExactly("LEAVE_SHARD_SET");
-        }
-        assertThat(failed).isCompletedExceptionally();
-    }
-
-    private JoinShardSetRequest sendJoinOfNewSet(Session joiningSession) {
-        assertThat(joiningSession.joinShardSetAsync("new", 4, "worker", OPTIONS, this))
-                .isNotDone();
-        return a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void joinAfterFailedJoinsIsNotAFirstJoin(JoinFailure failure) {
-        acceptJoin(sendJoin(OPTIONS));
-        failJoin("t", failure);
-        failJoin("u", failure);
-
-        assertThat(sendJoinOfNewSet(session).getIncarnation()).isEqualTo(INCARNATION);
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void joinInAnotherNamespaceAfterAFailedJoinIsNotAFirstJoin(JoinFailure failure) {
-        acceptJoin(sendJoin(OPTIONS));
-        failJoin("t", failure);
-        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
-                .setNamespace("other")
-                .build();
-        Session other = cluster.openSession(worker.getNamespace("other"), 9000);
-
-        assertThat(sendJoinOfNewSet(other).getStartedElsewhere()).isTrue();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void joinAfterAFailedJoinAndALeaveIsAFirstJoin(JoinFailure failure) {
-        acceptJoin(sendJoin(OPTIONS));
-        failJoin("t", failure);
-        CompletableFuture<Void> left = getValue(joined).leaveAsync();
-        confirmCommands();
-        assertThat(left).isCompleted();
-
-        assertThat(sendJoinOfNewSet(session).getIncarnation()).isZero();
-    }
-
-    @Test
-    void joinAfterARefusedFirstJoinIsAFirstJoin() {
-        sendJoin(OPTIONS).reject(FailureCode.INVALID_ARGUMENT);
-
-        assertThat(sendJoinOfNewSet(session).getIncarnation()).isZero();
-    }
-
-    @Test
-    void repetitionOfARefusedFirstJoinIsAFirstJoin() {
-        sendJoin(OPTIONS).reject(FailureCode.INVALID_ARGUMENT);
-
-        assertThat(sendJoin(OPTIONS).getCommand().getJoinShardSet().getIncarnation())
-                .isZero();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"s, false", "s, true", "new, false", "new, true"})
-    void joinInAnotherNamespacePrecludesAFirstJoinAfterARefusal(String shardSet, boolean isRefusalLate) {
-        Exchange refused = sendJoin(OPTIONS);
-        var defaultRoute = cluster.route;
-        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
-                .setNamespace("other")
-                .build();
-        Session other = cluster.openSession(worker.getNamespace("other"), 9000);
-        CompletableFuture<ShardMembership> deferred = other.joinShardSetAsync("t", 4, "worker", OPTIONS, this);
-        loop.runDueTasks();
-        if (!isRefusalLate) {
-            refused.reject(FailureCode.INVALID_ARGUMENT);
-        }
-        loop.advanceMillis(2000);
-        List<Exchange> writes = a.takeWrites();
-        acceptJoin(writes.get(writes.size() - 1));
-        assertThat(deferred).isCompleted();
-        if (isRefusalLate) {
-            refused.reject(FailureCode.INVALID_ARGUMENT);
-        }
-        assertThat(joined).isCompletedExceptionally();
-        cluster.route = defaultRoute;
-        // Discards the hedged attempts of the earlier joins.
-        cluster.takeFromAllNodes(Request.BodyCase.WRITE);
-
-        assertThat(session.joinShardSetAsync(shardSet, 4, "worker", OPTIONS, this))
-                .isNotDone();
-        assertNextJoinIsOrderedByTimeOf(refused);
-    }
-
-    @Test
-    void repetitionOfAFirstJoinWhoseSessionHadEndedIsOrderedByItsTime() {
-        Exchange refused = sendJoin(OPTIONS);
-        refused.reject(FailureCode.SESSION_NOT_FOUND);
-        loop.advanceMillis(100);
-        session = cluster.openSession(workerNamespace, 9000);
-
-        assertThat(session.joinShardSetAsync("s", 4, "worker", OPTIONS, this)).isNotDone();
-        assertNextJoinIsOrderedByTimeOf(refused);
-    }
-
-    private void assertNextJoinIsOrderedByTimeOf(Exchange firstJoin) {
-        JoinShardSetRequest request =
-                cluster.takeCommandFromAnyNode(JOIN_SHARD_SET).getCommand().getJoinShardSet();
-        assertThat(request.getStartedElsewhere()).as("started_elsewhere").isTrue();
-        assertThat(request.getStartMicros())
-                .isEqualTo(firstJoin.getCommand().getJoinShardSet().getStartMicros());
-        if (request.getShardSet().equals("s")) {
-            assertThat(request.getIncarnation())
-                    .as("incarnation, which decides below feature level 3")
-                    .isPositive();
-        }
-    }
-
-    @Test
-    void repetitionOfARefusedRejoinIsNotAFirstJoin() {
-        acceptJoin(sendJoin(OPTIONS));
-        grants.reject(FailureCode.SESSION_NOT_FOUND);
-        sendJoin(OPTIONS).reject(FailureCode.INVALID_ARGUMENT);
-
-        assertThat(sendJoin(OPTIONS).getCommand().getJoinShardSet().getIncarnation())
-                .isEqualTo(INCARNATION);
-    }
-
-    @Test
-    void replacedClientDisplacesNobodyAfterARefusedJoinInAnotherNamespace() {
-        acceptJoin(sendJoin(OPTIONS));
-        reportReplacement(MEMBER_ID);
-        confirmCommands();
-        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
-                .setNamespace("other")
-                .build();
-        session = cluster.openSession(worker.getNamespace("other"), 9000);
-        failJoin("t", JoinFailure.REFUSED);
-
-        assertThat(sendJoinOfNewSet(session).getIncarnation()).isOne();
-    }
-
-    @Test
-    void replacedClientDisplacesNobodyInAnotherNamespace() {
-        acceptJoin(sendJoin(OPTIONS));
-        reportReplacement(MEMBER_ID);
-        confirmCommands();
-        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
-                .setNamespace("other")
-                .build();
-        Session other = cluster.openSession(worker.getNamespace("other"), 9000);
-
-        assertThat(other.joinShardSetAsync("s", 4, "worker", OPTIONS, this)).isNotDone();
-        assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
-                .isOne();
     }
 }

@@ -17,6 +17,9 @@ public final class FeatureLevel {
     /** A client of this level understands the notices of a slow upload's progress. */
     public static final int UPLOAD_NOTICES = 3;
 
+    /** A group of this level orders the processes of an instance id by their {@code ProcessIdentity}. */
+    public static final int PROCESS_IDENTITIES = 4;
+
     /** Of release 0.3.0, the only earlier release whose nodes can run beside this one. */
     public static final int PREVIOUS = 3;
 

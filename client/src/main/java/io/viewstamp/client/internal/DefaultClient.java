@@ -39,12 +39,8 @@ public final class DefaultClient implements ViewstampClient {
     private final NamespaceHandles namespaces = new NamespaceHandles();
     private final Signal closed = new Signal();
 
-    public DefaultClient(
-            ClientCore core,
-            @Nullable Executor callbackExecutor,
-            @Nullable ConnectionListener listener,
-            boolean isSimulated) {
-        this.context = new ClientContext(core, callbackExecutor, isSimulated);
+    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener) {
+        this.context = new ClientContext(core, callbackExecutor);
         this.shardRegistry = new ShardRegistry(context);
         this.timeoutNanos = Durations.toPositiveNanos(
                 "timeout", core.getRuntime().getSettings().timeout());
@@ -96,7 +92,7 @@ public final class DefaultClient implements ViewstampClient {
                     listSessions().stream().map(DefaultSession::startClose).toList());
             Signal stopped = shardRegistry.createStoppedSignal();
             stopped.addListener(failure -> shutDownAfter(sessionsEnded));
-            context.addReleaseWaiter(stopped, () -> future.finish(null));
+            shardRegistry.createHangSignal().addListener(failure -> future.finish(null));
         }));
         if (shardRegistry.isCallbackBlocking()) {
             future.finish(null);

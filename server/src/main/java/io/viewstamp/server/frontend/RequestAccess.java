@@ -88,6 +88,9 @@ final class RequestAccess {
         if (admin.hasStatus() || admin.hasListNamespaces()) {
             return principal.rights().isEmpty() ? createRefusal(request.getId(), Right.READ, "any namespace") : null;
         }
+        if (admin.hasAllocateProcessNumber()) {
+            return checkRight(request, admin.getAllocateProcessNumber().getNamespace(), Right.WRITE);
+        }
         return checkRight(request, getAdministeredNamespace(admin), Right.ADMIN);
     }
 

@@ -7,10 +7,10 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
-import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.ShardSetState;
@@ -177,28 +177,25 @@ public final class ManagedShardSet extends ShardSet {
 
     void join(JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
         Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
-        if (worker != null
-                && !isFirstJoin(request)
-                && worker.requestedStartMicros != 0
-                && request.getStartMicros() == worker.requestedStartMicros) {
-            // A process whose first join was not answered does not know that its start time was raised.
-            request = request.toBuilder().setStartMicros(worker.startMicros).build();
-        }
-        long incarnation = chooseIncarnation(request, session, worker, maxIncarnation);
-        if (worker != null && isOrderedByStartTime(request, worker)) {
-            if (request.getStartMicros() < worker.startMicros) {
-                throw newReplacedException(
-                        createSettings(request, opNumber, incarnation), "start_micros=" + worker.startMicros);
-            }
-            incarnation = Math.max(incarnation, worker.getIncarnation() + 1);
+        StartTimeOrder startTimeOrder = new StartTimeOrder(this);
+        ProcessIdentity process = table.hasFeatureLevel(FeatureLevel.PROCESS_IDENTITIES)
+                        && request.hasProcess()
+                        && !request.getInstanceId().isEmpty()
+                ? request.getProcess()
+                : null;
+        long incarnation;
+        if (process != null && (worker == null || worker.process != null)) {
+            incarnation =
+                    request.getIncarnation() == 0 ? maxIncarnation : Math.min(request.getIncarnation(), maxIncarnation);
+            process = IdentityOrder.admitJoin(request, incarnation, worker);
+        } else {
+            FailureCode replacedCode = process == null ? FailureCode.ALREADY_EXISTS : FailureCode.INSTANCE_REPLACED;
+            incarnation = startTimeOrder.admitJoin(request, session, worker, maxIncarnation, replacedCode);
         }
         MemberSettings settings = createSettings(request, opNumber, incarnation);
         if (worker != null && worker.member != null) {
-            replaceMember(worker.member, settings);
-        } else if (worker != null
-                && !worker.instanceId.isEmpty()
-                && settings.getIncarnation() < worker.formerIncarnation) {
-            throw newReplacedException(settings, "incarnation=" + worker.formerIncarnation);
+            worker.member.isReplaced = true;
+            table.changes.replacedSession = worker.member.session;
         } else {
             joins.addJoin(members.isEmpty());
             assignment.clearOperatorMoves();
@@ -209,70 +206,13 @@ public final class ManagedShardSet extends ShardSet {
         }
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
-        if (table.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS) && !worker.instanceId.isEmpty()) {
-            recordStartTime(worker, request);
-            worker.hasStartedElsewhere = request.getStartedElsewhere();
-        }
+        worker.process = process;
+        startTimeOrder.recordJoin(request, worker);
         workers.inheritDrain(worker);
         workers.attachMember(worker, addMember(session, settings));
         workers.mergeDuplicates(worker);
         isAbandoned = false;
         cancelRetentionTimer();
-    }
-
-    private void recordStartTime(Worker worker, JoinShardSetRequest request) {
-        long requestedMicros = request.getStartMicros();
-        if (isFirstJoin(request) && requestedMicros != 0) {
-            // A time that the predecessor sends too identifies neither process.
-            boolean isAmbiguous =
-                    requestedMicros == worker.startMicros || requestedMicros == worker.requestedStartMicros;
-            // As with incarnations, so that both order the processes of this namespace alike.
-            worker.startMicros =
-                    Math.max(requestedMicros, table.findHighestValue(request, other -> other.startMicros) + 1);
-            worker.requestedStartMicros = isAmbiguous || worker.startMicros == requestedMicros ? 0 : requestedMicros;
-        } else if (requestedMicros != worker.startMicros) {
-            worker.startMicros = requestedMicros;
-            worker.requestedStartMicros = 0;
-        }
-    }
-
-    private static boolean isFirstJoin(JoinShardSetRequest request) {
-        return request.getIncarnation() == 0 && !request.getStartedElsewhere();
-    }
-
-    /** An incarnation shows when a process reached this namespace, which another namespace may see in the opposite order. */
-    private static boolean isOrderedByStartTime(JoinShardSetRequest request, Worker worker) {
-        return !isFirstJoin(request)
-                && (request.getStartedElsewhere() || worker.hasStartedElsewhere)
-                && request.getStartMicros() != 0
-                && worker.startMicros != 0
-                && request.getStartMicros() != worker.startMicros;
-    }
-
-    /** Always false below feature level 3, where {@link Worker#startMicros} is 0. */
-    private static boolean isSameProcess(JoinShardSetRequest request, Worker worker) {
-        return worker.startMicros != 0 && request.getStartMicros() == worker.startMicros;
-    }
-
-    private long chooseIncarnation(
-            JoinShardSetRequest request, Session session, @Nullable Worker worker, long maxIncarnation) {
-        if (request.getIncarnation() != 0) {
-            // One from an earlier group below feature level 3 may be too high, and must not outrank later first joins.
-            long repeated = Math.min(request.getIncarnation(), maxIncarnation);
-            // A process whose first join was not answered does not know that its incarnation was raised.
-            return worker != null && isSameProcess(request, worker)
-                    ? Math.max(repeated, worker.getIncarnation())
-                    : repeated;
-        }
-        if (!table.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS)) {
-            return maxIncarnation;
-        }
-        // A process that never learns the result of this join sends the session's generation in its next one.
-        long incarnation = Math.max(session.generation, worker == null ? 0 : worker.getIncarnation() + 1);
-        // The process repeats this incarnation in the other sets, where its predecessor may have a later session.
-        return request.getInstanceId().isEmpty()
-                ? incarnation
-                : Math.max(incarnation, table.findHighestValue(request, Worker::getIncarnation) + 1);
     }
 
     private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
@@ -285,21 +225,6 @@ public final class ManagedShardSet extends ShardSet {
                 .setReleaseTimeoutMillis(
                         releaseTimeoutMillis == 0 ? Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS : releaseTimeoutMillis)
                 .build();
-    }
-
-    private void replaceMember(ShardMember predecessor, MemberSettings successor) {
-        if (successor.getIncarnation() < predecessor.settings.getIncarnation()) {
-            throw newReplacedException(successor, "session_id=" + predecessor.session.id);
-        }
-        predecessor.isReplaced = true;
-        table.changes.replacedSession = predecessor.session;
-    }
-
-    private RequestException newReplacedException(MemberSettings refused, String laterProcess) {
-        return new RequestException(
-                FailureCode.ALREADY_EXISTS,
-                "instance_id=" + refused.getInstanceId() + " of shard_set=" + name
-                        + " has been taken over by a later process with " + laterProcess);
     }
 
     ShardMember addMember(Session session, MemberSettings settings) {

@@ -37,6 +37,7 @@ public final class ShardMember {
                 .setMemberId(settings.getId())
                 .setIncarnation(settings.getIncarnation())
                 .setStartMicros(worker == null ? 0 : worker.startMicros)
+                .setPredecessorId(worker == null || worker.process == null ? 0 : worker.process.getPredecessorId())
                 .build();
     }
 }

@@ -25,6 +25,9 @@ public final class ShardRequestValidator {
         ElectionRequestValidator.validateCandidateValue(request.getValue());
         checkBounds("instance_id length", request.getInstanceId().length(), 0, Limits.MAX_INSTANCE_ID_CHARS);
         checkBounds("incarnation", request.getIncarnation(), 0, Long.MAX_VALUE);
+        if (request.hasProcess() && request.getProcess().getId() == 0) {
+            throw new RequestException(FailureCode.INVALID_ARGUMENT, "process.id must not be 0");
+        }
         checkBounds("rejoin_timeout_millis", request.getRejoinTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
         checkBounds("release_timeout_millis", request.getReleaseTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
         if (request.getRejoinTimeoutMillis() > 0 && request.getInstanceId().isEmpty()) {

@@ -49,6 +49,9 @@ final class ShardSetCodec {
                 .setDrained(worker.isDrained)
                 .setFailureCount(worker.failureCount)
                 .setPhase(worker.phase);
+        if (worker.process != null) {
+            state.setProcess(worker.process);
+        }
         return worker.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(worker.timer));
     }
 
@@ -129,6 +132,7 @@ final class ShardSetCodec {
         worker.startMicros = state.getStartMicros();
         worker.requestedStartMicros = state.getRequestedStartMicros();
         worker.hasStartedElsewhere = state.getStartedElsewhere();
+        worker.process = state.hasProcess() ? state.getProcess() : null;
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();
         worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));

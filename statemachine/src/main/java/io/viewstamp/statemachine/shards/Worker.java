@@ -3,6 +3,7 @@ package io.viewstamp.statemachine.shards;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
@@ -73,6 +74,11 @@ final class Worker {
     ByteString value;
 
     /** The incarnation of the worker's last former member; 0 below feature level 3. */
+    /** That of its present or last member; null if that has sent none. */
+    @Nullable
+    ProcessIdentity process;
+
+    /** That of its last former member; 0 below feature level 3. */
     long formerIncarnation;
 
     /** When the process of its present or last member first joined a set; 0 if unknown. */

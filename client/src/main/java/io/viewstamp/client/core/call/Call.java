@@ -9,7 +9,6 @@ import io.viewstamp.protocol.Response;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One operation on a namespace with all its attempts. It is also its own queue node and loop task. */
@@ -29,10 +28,6 @@ public final class Call implements Runnable {
     final @Nullable Supplier<Request.Builder> requestFactory;
 
     final @Nullable Command command;
-
-    /** If set, replaces {@link #command} in each attempt. */
-    @Nullable
-    UnaryOperator<Command> commandUpdater;
 
     /** Receives the successful responses that arrive after the call has ended. */
     @Nullable
@@ -125,12 +120,6 @@ public final class Call implements Runnable {
 
     public Call withDeadline(long deadlineNanos) {
         this.deadlineNanos = deadlineNanos;
-        return this;
-    }
-
-    /** All attempts share a request number, so the group executes only one of the results of {@code commandUpdater}. */
-    public Call withCommandUpdater(UnaryOperator<Command> commandUpdater) {
-        this.commandUpdater = commandUpdater;
         return this;
     }
 

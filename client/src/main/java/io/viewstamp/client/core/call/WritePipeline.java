@@ -46,6 +46,8 @@ final class WritePipeline {
                     SESSION_NOT_FOUND,
                     NOT_FOUND,
                     ALREADY_EXISTS,
+                    INSTANCE_REPLACED,
+                    INSTANCE_IN_USE,
                     COMPACTED,
                     FUTURE_REVISION,
                     FAILED_PRECONDITION,
@@ -138,11 +140,7 @@ final class WritePipeline {
         if (call.requestNumber == 0) {
             call.requestNumber = nextRequestNumber++;
         }
-        Command command = Objects.requireNonNull(call.command);
-        if (call.commandUpdater != null) {
-            command = call.commandUpdater.apply(command);
-        }
-        return createRequest(call.requestNumber, getLowestPendingNumber(), command);
+        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command));
     }
 
     boolean isRegisteredAndIdle() {

@@ -10,6 +10,7 @@ import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.concurrent.VoidFuture;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.IoThreads;
+import io.viewstamp.client.spi.SimulatedExecutor;
 import io.viewstamp.protocol.FailureCode;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,23 +30,16 @@ public final class ClientContext {
     private final Executor listenerExecutor;
     private final @Nullable Executor callbackExecutor;
 
-    /** For the shard callbacks that the application's executor does not start. Null if it has none, or in a simulation. */
-    private final @Nullable Executor fallbackExecutor;
-
     /** Paused or throttled streams, which have no call for the core to fail when it closes. Confined to the loop. */
     private final Set<ResumableStream<?>> suspendedStreams = new LinkedHashSet<>();
 
-    /** Each completes the future of a close or leave that waits for shard callbacks. Confined to the loop. */
-    private final Set<Runnable> releaseWaiters = new LinkedHashSet<>();
-
     private volatile boolean refusesNewSessions;
 
-    public ClientContext(ClientCore core, @Nullable Executor callbackExecutor, boolean isSimulated) {
+    public ClientContext(ClientCore core, @Nullable Executor callbackExecutor) {
         this.core = core;
         this.callbackExecutor = callbackExecutor;
         this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : addFallback(callbackExecutor);
         this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : listenerExecutor;
-        this.fallbackExecutor = callbackExecutor == null || isSimulated ? null : DefaultPools.LISTENERS;
     }
 
     public ClientRuntime getRuntime() {
@@ -103,8 +97,8 @@ public final class ClientContext {
         return new VoidFuture(listenerExecutor);
     }
 
-    public boolean hasCallbackExecutor() {
-        return callbackExecutor != null;
+    public boolean hasSimulatedExecutor() {
+        return callbackExecutor instanceof SimulatedExecutor;
     }
 
     public SerialExecutor createSerialExecutor() {
@@ -122,10 +116,6 @@ public final class ClientContext {
         return listenerExecutor;
     }
 
-    public @Nullable Executor getFallbackExecutor() {
-        return fallbackExecutor;
-    }
-
     /**
      * Runs {@code operation} on the loop and returns a future of the signal that it returns. The operation continues
      * after {@code timeoutNanos}, but the future fails with an unknown outcome.
@@ -138,46 +128,31 @@ public final class ClientContext {
 
     /**
      * Like {@link #runWithTimeout}, for an operation that releases shards. The future also waits for the signal from
-     * {@code shardsStopped}, and the timeout starts there. If {@code isCalledByCallback}, the future is complete at once.
+     * {@code shardsStopped}, and the timeout starts there. If the signal from {@code hangDetected} fires first, the future
+     * fails and the operation continues. If {@code isCalledByCallback}, the future is complete at once.
      */
     public VoidFuture runRelease(
             String description,
             long timeoutNanos,
             Supplier<Signal> operation,
             Supplier<Signal> shardsStopped,
+            Supplier<Signal> hangDetected,
             boolean isCalledByCallback) {
         VoidFuture future = new VoidFuture(getResultExecutor());
         runOnLoop(() -> {
             Signal done = operation.get();
             Signal stopped = shardsStopped.get();
             stopped.addListener(failure -> finishWithTimeout(future, description, timeoutNanos, done));
-            addReleaseWaiter(
-                    stopped,
-                    () -> future.fail(Failures.create(
+            hangDetected
+                    .get()
+                    .addListener(failure -> future.fail(Failures.create(
                             FailureCode.OUTCOME_UNKNOWN,
-                            "a shard callback called System.exit before " + description + " was confirmed")));
+                            description + " waits for a shard callback that has not returned within releaseTimeout")));
         });
         if (isCalledByCallback) {
             future.finish(null);
         }
         return future;
-    }
-
-    /** Until {@code stopped} fires, {@link #abortReleaseWaiters} runs {@code onAbort}. */
-    public void addReleaseWaiter(Signal stopped, Runnable onAbort) {
-        releaseWaiters.add(onAbort);
-        stopped.addListener(failure -> releaseWaiters.remove(onAbort));
-    }
-
-    public boolean hasReleaseWaiters() {
-        return !releaseWaiters.isEmpty();
-    }
-
-    /** Ends only the waits. No grant is resigned, and no session is closed. */
-    public void abortReleaseWaiters() {
-        List<Runnable> waiters = List.copyOf(releaseWaiters);
-        releaseWaiters.clear();
-        waiters.forEach(Runnable::run);
     }
 
     private void finishWithTimeout(VoidFuture future, String description, long timeoutNanos, Signal done) {

@@ -13,7 +13,6 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +218,6 @@ final class Candidacy implements DefaultLeadership.Holder {
                 .setValue(value);
         session.executeUntilResponse(
                 Command.newBuilder().setCampaign(request).build(),
-                UnaryOperator.identity(),
                 this::onCampaignResult,
                 failure -> {
                     fail(failure);

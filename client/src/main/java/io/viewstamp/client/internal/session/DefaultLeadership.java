@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -44,7 +45,7 @@ public final class DefaultLeadership implements Leadership {
         /** True if an explicit resignation need not wait for the listeners, which may be its caller. */
         boolean resignsImmediately();
 
-        /** True if the current thread starts a blocking call in a callback for which the release must wait. */
+        /** True if the current thread starts a blocking call in a callback for which the release may wait. */
         default boolean isReleaseBlockedByCaller() {
             return false;
         }
@@ -55,7 +56,10 @@ public final class DefaultLeadership implements Leadership {
     private final DefaultSession session;
     private final ClientContext context;
     private final FencingToken fencingToken;
-    private final SerialExecutor listenerExecutor;
+
+    /** Runs its tasks in order, one at a time. */
+    private final Executor listenerExecutor;
+
     private final Holder holder;
     private final AtomicReference<@Nullable Loss> loss = new AtomicReference<>();
     private final Signal released = new Signal();
@@ -66,7 +70,7 @@ public final class DefaultLeadership implements Leadership {
     private boolean releaseStarted;
 
     public DefaultLeadership(
-            DefaultSession session, FencingToken fencingToken, SerialExecutor listenerExecutor, Holder holder) {
+            DefaultSession session, FencingToken fencingToken, Executor listenerExecutor, Holder holder) {
         this.session = session;
         this.context = session.getContext();
         this.fencingToken = fencingToken;

@@ -40,7 +40,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +174,7 @@ public final class DefaultSession implements Session {
                 namespace.getTimeoutNanos(),
                 this::startClose,
                 shards::createStoppedSignal,
+                shards::createHangSignal,
                 shards.isCallbackBlocking());
     }
 
@@ -273,13 +273,12 @@ public final class DefaultSession implements Session {
 
     /** Executes an idempotent command without a deadline, repeating it while its outcome is unknown. */
     public void executeUntilResponse(Command command, Consumer<CommandResult> onResult, Consumer<Failure> onFailure) {
-        executeUntilResponse(command, UnaryOperator.identity(), onResult, onFailure, onFailure);
+        executeUntilResponse(command, onResult, onFailure, onFailure);
     }
 
-    /** Also applies {@code commandUpdater} to each attempt. {@code onRepetitionFailure} replaces {@code onFailure} once an earlier execution may have taken effect. */
+    /** {@code onRepetitionFailure} replaces {@code onFailure} once an earlier execution may have taken effect. */
     public void executeUntilResponse(
             Command command,
-            UnaryOperator<Command> commandUpdater,
             Consumer<CommandResult> onResult,
             Consumer<Failure> onFailure,
             Consumer<Failure> onRepetitionFailure) {
@@ -294,8 +293,8 @@ public final class DefaultSession implements Session {
         }
         Completion completion = Completion.of(response -> onResult.accept(response.getWrite()), failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
-                context.runOnLoop(() -> executeUntilResponse(
-                        command, commandUpdater, onResult, onRepetitionFailure, onRepetitionFailure));
+                context.runOnLoop(
+                        () -> executeUntilResponse(command, onResult, onRepetitionFailure, onRepetitionFailure));
                 return;
             }
             if (isSessionGone(failure)) {
@@ -304,7 +303,6 @@ public final class DefaultSession implements Session {
             onFailure.accept(failure);
         });
         Call.createWrite(namespace.getChannel(), command, completion)
-                .withCommandUpdater(commandUpdater)
                 .pinToGroup(groupId)
                 .start();
     }

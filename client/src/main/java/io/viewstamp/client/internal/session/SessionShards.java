@@ -38,6 +38,9 @@ public interface SessionShards {
     /** Returns a signal that fires once every present grant is released by its listener or has timed out. */
     public Signal createStoppedSignal();
 
+    /** Returns a signal that fires when a hung callback next blocks the release of a present grant. */
+    Signal createHangSignal();
+
     /** True while a shard callback of this session starts a blocking call. Callable from any thread. */
     public boolean isCallbackBlocking();
 }

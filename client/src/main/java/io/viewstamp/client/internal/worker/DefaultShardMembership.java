@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,8 @@ import org.slf4j.LoggerFactory;
  * repeated or delayed grant cannot revive a shard that was released.
  */
 final class DefaultShardMembership implements ShardMembership {
+    private static final long JOIN_RETRY_DELAY_NANOS = 250 * Durations.MILLISECOND_NANOS;
+
     private final DefaultSession session;
     private final ShardRegistry registry;
     private final JoinShardSetRequest join;
@@ -86,13 +89,10 @@ final class DefaultShardMembership implements ShardMembership {
     private @Nullable Signal grantsStopped;
 
     /** Grants that were given up at the release timeout, and whose callback has not returned. */
-    private int overdueCount;
+    private final Set<ShardHolder> overdueHolders = new LinkedHashSet<>(0);
 
-    /** True if the application has left before any replacement or loss of the session. */
-    private boolean hasLeftInOrder;
-
-    /** True if the join's future has failed, so that the application never got this membership. */
-    private boolean isAbandoned;
+    /** Null without an instance id. */
+    private @Nullable ProcessRecord process;
 
     private boolean joinSent;
     private boolean isMember;
@@ -142,7 +142,9 @@ final class DefaultShardMembership implements ShardMembership {
                         session.getNamespace().getTimeoutNanos(),
                         this::startLeave,
                         this::createStoppedSignal,
-                        ShardHolder.isCallbackBlocking(this::equals));
+                        () -> registry.createHangSignal(
+                                other -> session.equals(other.session) && setId.equals(other.setId)),
+                        ShardCallbackQueue.isCallbackBlocking(this::equals));
         holders.values().forEach(holder -> holder.getOwnership().requestLoss(LossReason.RESIGNED));
         return future;
     }
@@ -204,8 +206,9 @@ final class DefaultShardMembership implements ShardMembership {
             resignShard(holder.getOwnership().getFencingToken(), reason, released);
         }
         if (reason == ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
-            overdueCount++;
-            Signal.allOf(List.of(released, holder.getFinished())).addListener(failure -> onOverdueCallbackReturned());
+            overdueHolders.add(holder);
+            Signal.allOf(List.of(released, holder.getFinished()))
+                    .addListener(failure -> onOverdueCallbackReturned(holder));
         }
         continueLeave();
     }
@@ -228,18 +231,17 @@ final class DefaultShardMembership implements ShardMembership {
         return leaving;
     }
 
-    boolean hasLeftInOrder() {
-        return hasLeftInOrder;
-    }
-
     Signal joinAfter(@Nullable DefaultShardMembership previous) {
+        if (!join.getInstanceId().isEmpty()) {
+            process = registry.getOrCreateProcessRecord(join.getInstanceId(), session);
+        }
         if (previous == null) {
-            sendJoin();
+            sendJoinWithIdentity();
         } else {
             previousStopped = previous.createStoppedSignal();
             previous.left.addListener(failure -> {
                 tokenFloor = previous.tokenFloor;
-                sendJoin();
+                sendJoinWithIdentity();
             });
         }
         return joined;
@@ -253,14 +255,7 @@ final class DefaultShardMembership implements ShardMembership {
         return joined;
     }
 
-    /** Undoes a join whose future has failed. Unlike a leave, this does not make the next join a first one. */
-    void abandonJoin() {
-        isAbandoned = true;
-        leaveWithReason(LossReason.RESIGNED);
-    }
-
     Signal startLeave() {
-        hasLeftInOrder |= !leaving && session.findExpiryReason() == null;
         leaveWithReason(LossReason.RESIGNED);
         return left;
     }
@@ -334,99 +329,72 @@ final class DefaultShardMembership implements ShardMembership {
         holders.values().forEach(holder -> holder.getOwnership().endLeadership(reason));
     }
 
+    private void sendJoinWithIdentity() {
+        if (process == null) {
+            sendJoin();
+        } else {
+            process.getNumberSettled().addListener(failure -> sendJoin());
+        }
+    }
+
     private void sendJoin() {
         if (leaving || !session.isOpen()) {
             reject(session.createEndedFailure());
             return;
         }
-        ProcessStart processStart =
-                join.getInstanceId().isEmpty() ? null : registry.selectProcessStart(getInstanceId());
-        if (processStart != null && processStart.deferJoin(setId.namespace(), this::sendJoin)) {
-            return;
-        }
+        boolean isFirstAttempt = !joinSent;
         joinSent = true;
         tokenFloor = Math.max(tokenFloor, session.getResignedRevision());
         session.openGrantStream();
-        JoinShardSetRequest.Builder builder = join.toBuilder();
-        if (processStart != null) {
-            builder.setIncarnation(registry.getIncarnation(getInstanceId(), processStart));
-            processStart.startJoin(builder, setId.namespace());
-        }
-        JoinShardSetRequest request = builder.build();
+        JoinShardSetRequest request = process == null ? join : process.addIdentity(join, setId.namespace());
         session.executeUntilResponse(
                 Command.newBuilder().setJoinShardSet(request).build(),
-                this::updatePendingJoin,
-                result -> {
-                    onJoinResult(result);
-                    recordJoinOutcome(processStart, request, /* isRefused= */ info == null);
-                },
+                this::onJoinResult,
                 failure -> {
-                    reportJoinFailure(failure);
-                    recordJoinOutcome(
-                            processStart, request, /* isRefused= */ session.isOpen() && !isReplacement(failure));
-                    reject(failure);
+                    if (failure.getCode() == FailureCode.INSTANCE_IN_USE) {
+                        retryJoin(failure, isFirstAttempt);
+                    } else {
+                        reportJoinFailure(failure, () -> reject(failure));
+                    }
                 },
                 failure -> {
                     isMember = true;
-                    reportJoinFailure(failure);
-                    recordJoinOutcome(processStart, request, /* isRefused= */ false);
+                    reportJoinFailure(failure, () -> {});
                     leaveWithReason(LossReason.RESIGNED);
                 });
     }
 
-    /** If this process is replaced in another set while the join is pending, further attempts are not first joins. */
-    private Command updatePendingJoin(Command command) {
-        if (command.getJoinShardSet().getIncarnation() != 0
-                || !registry.replacedInstanceIds.contains(join.getInstanceId())) {
-            return command;
+    /** The holder may leave, or another set may show that it is this process's predecessor. */
+    private void retryJoin(Failure failure, boolean isFirstAttempt) {
+        if (isFirstAttempt) {
+            LoggerFactory.getLogger(DefaultShardMembership.class).warn("the join waits: {}", failure.getMessage());
         }
-        return command.toBuilder()
-                .setJoinShardSet(
-                        command.getJoinShardSet().toBuilder().setIncarnation(1).setStartedElsewhere(true))
-                .build();
+        session.getContext().getRuntime().getLoop().schedule(this::sendJoin, JOIN_RETRY_DELAY_NANOS);
     }
 
-    /** Only a refused join leaves no record: after any other, a further first join could displace a successor. */
-    private void recordJoinOutcome(
-            @Nullable ProcessStart processStart, JoinShardSetRequest request, boolean isRefused) {
-        if (processStart == null) {
-            return;
-        }
-        long incarnation = request.getIncarnation();
-        if (info != null) {
-            incarnation = info.getIncarnation();
-            processStart.raiseTime(info.getStartMicros());
-        }
-        if (!isRefused) {
-            registry.recordJoin(
-                    getInstanceId(),
-                    processStart,
-                    incarnation == 0 ? session.getReference().getGeneration() : incarnation);
-            if ((info != null && !isAbandoned) || hasLeftInOrder) {
-                processStart.recordMembership(this);
-            }
-        }
-        processStart.endJoin(request, setId.namespace(), /* isAccepted= */ info != null);
-    }
-
-    private static boolean isReplacement(Failure failure) {
-        return failure.getCode() == FailureCode.ALREADY_EXISTS
-                && failure.getMessage().startsWith("instance_id=");
-    }
-
-    private void reportJoinFailure(Failure failure) {
+    private void reportJoinFailure(Failure failure, Runnable onReported) {
         leaving = true;
-        boolean isReplaced = isReplacement(failure);
-        if (isReplaced) {
-            reportReplacement();
+        Consumer<Boolean> report = isReplaced -> {
+            if (isReplaced) {
+                reportReplacement();
+            }
+            joined.fire(isReplaced ? null : failure);
+            onReported.run();
+        };
+        if (process == null) {
+            report.accept(false);
+        } else {
+            process.checkReplacement(session, setId, failure, report);
         }
-        joined.fire(isReplaced ? null : failure);
     }
 
     private void onJoinResult(CommandResult result) {
         isMember = true;
         if (result.hasMembership()) {
             info = result.getMembership();
+            if (process != null) {
+                process.recordMembership(setId, info);
+            }
             leaveIfReplaced();
         } else if (ShardJoins.hasBindingOptions(join)) {
             leaving = true;
@@ -437,10 +405,6 @@ final class DefaultShardMembership implements ShardMembership {
         deliverGrants();
         joined.fire(null);
         continueLeave();
-    }
-
-    private ShardRegistry.InstanceId getInstanceId() {
-        return new ShardRegistry.InstanceId(setId, join.getInstanceId());
     }
 
     ShardRegistry getRegistry() {
@@ -457,13 +421,22 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void reportReplacement() {
         replaced = true;
-        registry.replacedInstanceIds.add(join.getInstanceId());
         LoggerFactory.getLogger(DefaultShardMembership.class)
                 .info(
                         "a newer process has taken over instance id '{}' in shard set '{}'",
                         join.getInstanceId(),
                         shardSet);
-        Signal.allOf(List.of(left, createStoppedSignal()))
+        Signal.allOf(List.of(left, createStoppedSignal())).addListener(failure -> runOnReplaced());
+    }
+
+    /** A serial listener must first return from the callbacks of grants that were given up. */
+    private void runOnReplaced() {
+        Signal.allOf(
+                        options.hasParallelCallbacks()
+                                ? List.of()
+                                : overdueHolders.stream()
+                                        .map(ShardHolder::getFinished)
+                                        .toList())
                 .addListener(
                         failure -> session.getContext().createSerialExecutor().execute(listener::onReplaced));
     }
@@ -477,8 +450,9 @@ final class DefaultShardMembership implements ShardMembership {
         session.releaseGrants(Command.newBuilder().setResign(request).build(), revision -> {}, released);
     }
 
-    private void onOverdueCallbackReturned() {
-        if (--overdueCount == 0 && info != null && !leaving) {
+    private void onOverdueCallbackReturned(ShardHolder holder) {
+        overdueHolders.remove(holder);
+        if (overdueHolders.isEmpty() && info != null && !leaving) {
             ClearStuckMemberRequest.Builder request =
                     ClearStuckMemberRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
             // A refusal leaves the member without new shards, which is safe and visible in the set's status.

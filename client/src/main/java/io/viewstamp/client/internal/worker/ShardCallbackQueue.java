@@ -1,163 +1,123 @@
 package io.viewstamp.client.internal.worker;
 
+import static io.viewstamp.client.core.runtime.Durations.NEVER;
+
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.spi.IoThreads;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the callbacks of one shard listener. Serial tasks run one at a time, until {@link #bypassBlockedTask}: a shard
- * must neither stay with a blocked listener nor move before that listener has been told. Thread-safe.
+ * Runs callbacks of one listener in order and never at the same time: those of one shard, or those of all its shards in a
+ * set if they are serial. It records when the running callback started, from which all timeouts count. Thread-safe.
  */
 final class ShardCallbackQueue {
-    /** With this many, every further task may block too, and waiting for each in turn would take unbounded time. */
-    private static final int MAX_BYPASSED_TASKS = 2;
+    /** What a callback acts for, such as one grant. */
+    interface Owner {
+        DefaultShardMembership getMembership();
 
-    /** Consecutive callbacks of one grant. */
-    static final class Task {
-        private final Runnable body;
-        private boolean isWaiting;
+        /** True if the owner has been given up at its timeout, while its callback was running. */
+        boolean isOverdue();
 
-        /** When the task last advanced towards running. */
-        volatile long startNanos;
-
-        Task(Runnable body) {
-            this.body = body;
-        }
+        /** Reports that a hung callback blocks the queue. Runs on the loop. */
+        void onQueueBlocked();
     }
 
-    private final LongSupplier clock;
-    private final Executor executor;
+    private record Callback(Owner owner, Runnable body) {}
 
-    /** Null if a task counts as started once {@link #executor} has it. */
-    private final @Nullable Executor fallbackExecutor;
+    private static final ThreadLocal<@Nullable Owner> CURRENT_OWNER = new ThreadLocal<>();
 
-    /** Serial tasks that no executor has yet. */
-    private final Queue<Task> waitingTasks = new ArrayDeque<>();
+    private final ClientContext context;
 
-    /** Tasks that an executor has and has not started. */
-    private final Set<Task> dispatchedTasks = new LinkedHashSet<>();
+    /** When a callback of any queue of the client last returned. */
+    private final AtomicLong lastReturnNanos;
 
-    /** Unfinished serial tasks for which the others do not wait. */
-    private final Set<Task> bypassedTasks = new LinkedHashSet<>();
+    /** A callback stays at the head until it has returned. */
+    private final Queue<Callback> callbacks = new ArrayDeque<>(2);
 
-    private @Nullable Task currentSerialTask;
-    private int runningTaskCount;
-    private long lastFinishNanos;
+    /** When the callback at the head started; {@code NEVER} while it waits for a thread. */
+    private long startNanos = NEVER;
 
-    ShardCallbackQueue(Executor executor, @Nullable Executor fallbackExecutor, LongSupplier clock) {
-        this.clock = clock;
-        this.executor = executor;
-        this.fallbackExecutor = fallbackExecutor;
+    private boolean hasThread;
+
+    ShardCallbackQueue(ClientContext context, AtomicLong lastReturnNanos) {
+        this.context = context;
+        this.lastReturnNanos = lastReturnNanos;
     }
 
-    void submitTask(Task task, boolean isSerial) {
-        List<Task> tasks;
-        boolean isBlocked;
+    /** True while a callback of an {@code awaited} membership starts a blocking call on this thread. */
+    static boolean isCallbackBlocking(Predicate<DefaultShardMembership> awaited) {
+        Owner owner = CURRENT_OWNER.get();
+        return IoThreads.isStartingBlockingCall() && owner != null && awaited.test(owner.getMembership());
+    }
+
+    void submitCallback(Owner owner, Runnable body) {
         synchronized (this) {
-            task.isWaiting = isSerial;
-            (isSerial ? waitingTasks : dispatchedTasks).add(task);
-            tasks = isSerial ? takeWaitingTasks() : List.of(task);
-            isBlocked = hasBypassedTask();
-        }
-        executeTasks(tasks, isBlocked);
-    }
-
-    synchronized boolean hasStarted(Task task) {
-        return !task.isWaiting && (fallbackExecutor == null || !dispatchedTasks.contains(task));
-    }
-
-    synchronized boolean hasBypassedTask() {
-        return !bypassedTasks.isEmpty();
-    }
-
-    synchronized boolean isIdleSince(long sinceNanos) {
-        return runningTaskCount == 0 && lastFinishNanos <= sinceNanos;
-    }
-
-    /** A serial task that {@link #executor} has discarded would block all later ones. */
-    void resubmitSerialTask() {
-        Task task;
-        synchronized (this) {
-            task = currentSerialTask;
-        }
-        if (task != null) {
-            executeTasks(List.of(task), false);
-        }
-    }
-
-    /** Starts the tasks that wait for the current serial task, or for a thread of the application's executor. */
-    void bypassBlockedTask() {
-        List<Task> tasks = new ArrayList<>();
-        synchronized (this) {
-            if (fallbackExecutor != null) {
-                tasks.addAll(dispatchedTasks);
+            callbacks.add(new Callback(owner, body));
+            if (callbacks.size() > 1) {
+                return;
             }
-            if (currentSerialTask != null && hasStarted(currentSerialTask)) {
-                bypassedTasks.add(currentSerialTask);
-                currentSerialTask = null;
-            }
-            tasks.addAll(takeWaitingTasks());
-        }
-        executeTasks(tasks, true);
-    }
-
-    private List<Task> takeWaitingTasks() {
-        List<Task> tasks = new ArrayList<>(1);
-        while (currentSerialTask == null && !waitingTasks.isEmpty()) {
-            Task task = waitingTasks.remove();
-            task.isWaiting = false;
-            task.startNanos = clock.getAsLong();
-            dispatchedTasks.add(task);
-            tasks.add(task);
-            if (bypassedTasks.size() >= MAX_BYPASSED_TASKS) {
-                bypassedTasks.add(task);
-            } else {
-                currentSerialTask = task;
+            if (context.hasSimulatedExecutor()) {
+                restartTimeout();
             }
         }
-        return tasks;
+        requestThread();
     }
 
-    private void executeTasks(List<Task> tasks, boolean isBlocked) {
-        Executor target = isBlocked && fallbackExecutor != null ? fallbackExecutor : executor;
-        tasks.forEach(task -> target.execute(() -> runTasksFrom(task)));
+    /** May be repeated, in case the application's executor has discarded the earlier request. */
+    void requestThread() {
+        context.getListenerExecutor().execute(this::runCallbacks);
     }
 
-    private void runTasksFrom(Task first) {
-        Queue<Task> tasks = new ArrayDeque<>(List.of(first));
-        for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-            if (tryStartTask(task)) {
-                SerialExecutor.runListener(task.body);
-                tasks.addAll(finishTask(task));
-            }
+    /** Starts the timeout again, for a task that calls the application more than once. */
+    synchronized void restartTimeout() {
+        startNanos = context.getNowNanos();
+    }
+
+    /** Returns when the running callback started or, while the queue waits for a thread, when any callback last returned. */
+    synchronized long getLastProgressNanos() {
+        return startNanos == NEVER ? lastReturnNanos.get() : startNanos;
+    }
+
+    synchronized boolean isRunningCallbackOf(Owner owner) {
+        return startNanos != NEVER && callbacks.element().owner().equals(owner);
+    }
+
+    synchronized boolean isRunningOverdueCallback() {
+        return startNanos != NEVER && callbacks.element().owner().isOverdue();
+    }
+
+    /** Returns the owners of the running callback and of all queued ones. */
+    synchronized List<Owner> listOwners() {
+        return callbacks.stream().map(Callback::owner).toList();
+    }
+
+    private void runCallbacks() {
+        for (Callback callback = startFirstCallback(); callback != null; callback = startNextCallback()) {
+            CURRENT_OWNER.set(callback.owner());
+            SerialExecutor.runListener(callback.body());
+            CURRENT_OWNER.remove();
         }
     }
 
-    /** Both executors may have the task. */
-    private synchronized boolean tryStartTask(Task task) {
-        boolean isFirstStart = dispatchedTasks.remove(task);
-        if (isFirstStart) {
-            runningTaskCount++;
-            task.startNanos = clock.getAsLong();
-        }
-        return isFirstStart;
+    private synchronized @Nullable Callback startFirstCallback() {
+        return hasThread ? null : startHeadCallback();
     }
 
-    /** Returns the tasks that may start now. */
-    private synchronized List<Task> finishTask(Task task) {
-        runningTaskCount--;
-        lastFinishNanos = clock.getAsLong();
-        bypassedTasks.remove(task);
-        if (task.equals(currentSerialTask)) {
-            currentSerialTask = null;
-        }
-        return takeWaitingTasks();
+    private synchronized @Nullable Callback startNextCallback() {
+        callbacks.remove();
+        lastReturnNanos.set(context.getNowNanos());
+        return startHeadCallback();
+    }
+
+    private @Nullable Callback startHeadCallback() {
+        hasThread = !callbacks.isEmpty();
+        startNanos = hasThread ? context.getNowNanos() : NEVER;
+        return callbacks.peek();
     }
 }

@@ -50,7 +50,7 @@ public final class ShardMemberships implements SessionShards {
         });
         ClientFuture<ShardMembership> future =
                 (ClientFuture<ShardMembership>) joined.<ShardMembership>thenApply(unused -> membership);
-        future.runOnFailure(() -> session.getContext().runOnLoop(membership::abandonJoin));
+        future.runOnFailure(() -> session.getContext().runOnLoop(membership::startLeave));
         return future;
     }
 
@@ -113,7 +113,16 @@ public final class ShardMemberships implements SessionShards {
 
     @Override
     public boolean isCallbackBlocking() {
-        return ShardHolder.isCallbackBlocking(membership -> session.equals(membership.getSession()));
+        return ShardCallbackQueue.isCallbackBlocking(this::isOfSession);
+    }
+
+    @Override
+    public Signal createHangSignal() {
+        return registry.createHangSignal(this::isOfSession);
+    }
+
+    private boolean isOfSession(DefaultShardMembership membership) {
+        return session.equals(membership.getSession());
     }
 
     Signal startMembership(String shardSet, DefaultShardMembership membership) {

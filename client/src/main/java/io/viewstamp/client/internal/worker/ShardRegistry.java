@@ -1,59 +1,60 @@
 package io.viewstamp.client.internal.worker;
 
+import io.viewstamp.client.Leadership;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.session.DefaultSession;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one client's shard memberships leave to later ones, also of other sessions: the grants whose last callback has
- * not returned, and the incarnations of instance ids. Confined to the loop.
+ * not returned, and the identity of each instance id. Confined to the loop.
  */
 public final class ShardRegistry {
     record SetId(String namespace, String shardSet) {}
 
     private record ShardId(SetId setId, int shard) {}
 
-    record InstanceId(SetId setId, String id) {}
+    /** @param shard {@link #ALL_SHARDS} for serial callbacks */
+    private record QueueId(SetId setId, ShardListener listener, int shard) {
+        @Override
+        @SuppressWarnings("ReferenceEquality") // Two equal listeners can be different workers.
+        public boolean equals(@Nullable Object object) {
+            return object instanceof QueueId other
+                    && setId.equals(other.setId)
+                    && listener == other.listener
+                    && shard == other.shard;
+        }
 
-    private record JoinRecord(ProcessStart processStart, long incarnation) {}
-
-    /** What the grants of one listener in one set share, across memberships. */
-    static final class ListenerState {
-        final ShardCallbackQueue callbacks;
-        final Set<ShardHolder> holders = new LinkedHashSet<>();
-
-        /** Grants whose serial callback has outlasted the release timeout and has not returned. */
-        int overdueSerialCount;
-
-        /** Written by the threads that run the callbacks. */
-        volatile long lastCallbackStartNanos;
-
-        private ListenerState(ShardCallbackQueue callbacks) {
-            this.callbacks = callbacks;
+        @Override
+        public int hashCode() {
+            return Objects.hash(setId, System.identityHashCode(listener), shard);
         }
     }
 
+    private record SharedQueue(ShardCallbackQueue queue, int userCount) {}
+
+    private static final int ALL_SHARDS = -1;
+
     private final ClientContext context;
     private final Map<ShardId, List<ShardHolder>> holdersByShard = new LinkedHashMap<>();
-    private final Map<SetId, IdentityHashMap<ShardListener, ListenerState>> listenersBySet = new HashMap<>();
+    private final Map<QueueId, SharedQueue> queues = new HashMap<>();
+    private final AtomicLong lastCallbackReturnNanos = new AtomicLong();
+    private long nextHangLogNanos;
 
-    /** Kept for the life of the client, so that only its first join with an instance id displaces a newer process. */
-    private final Map<InstanceId, JoinRecord> joinRecords = new HashMap<>();
-
-    /** By instance id, the start that the join of a further set shares, so that the same process wins in all sets. */
-    private final Map<String, ProcessStart> processStarts = new HashMap<>();
-
-    /** The instance ids that a newer process has taken over, in any namespace. */
-    final Set<String> replacedInstanceIds = new LinkedHashSet<>();
+    /** By instance id. */
+    private final Map<String, ProcessRecord> processRecords = new HashMap<>();
 
     /** See {@link HandoffWarmUp}. */
     boolean isWarmedUp;
@@ -62,44 +63,37 @@ public final class ShardRegistry {
         this.context = context;
     }
 
-    /** Returns a new start only for a set that the client has not joined, after it has left the previous one in order. */
-    ProcessStart selectProcessStart(InstanceId instanceId) {
-        JoinRecord earlier = joinRecords.get(instanceId);
-        ProcessStart current = processStarts.get(instanceId.id());
-        if (current == null
-                || (current.hasLeftInOrder(instanceId.setId().namespace())
-                        && !replacedInstanceIds.contains(instanceId.id()))) {
-            current = earlier == null ? new ProcessStart(context.getRuntime()) : earlier.processStart();
-            processStarts.put(instanceId.id(), current);
+    ProcessRecord getOrCreateProcessRecord(String instanceId, DefaultSession joiningSession) {
+        return processRecords.computeIfAbsent(instanceId, key -> new ProcessRecord(joiningSession));
+    }
+
+    /** Returns the queue for the callbacks of {@code shard}, which is kept until a matching {@link #releaseQueue}. */
+    ShardCallbackQueue retainQueue(DefaultShardMembership membership, int shard) {
+        return queues.compute(
+                        getQueueId(membership, shard),
+                        (id, shared) -> shared == null
+                                ? new SharedQueue(new ShardCallbackQueue(context, lastCallbackReturnNanos), 1)
+                                : new SharedQueue(shared.queue(), shared.userCount() + 1))
+                .queue();
+    }
+
+    void releaseQueue(DefaultShardMembership membership, int shard) {
+        queues.computeIfPresent(
+                getQueueId(membership, shard),
+                (id, shared) ->
+                        shared.userCount() == 1 ? null : new SharedQueue(shared.queue(), shared.userCount() - 1));
+    }
+
+    /** Logs once per {@code timeoutNanos}, because one hung callback can delay thousands of grants. */
+    void logHang(Leadership grant, long timeoutNanos) {
+        if (context.getNowNanos() >= nextHangLogNanos) {
+            nextHangLogNanos = context.getNowNanos() + timeoutNanos;
+            LoggerFactory.getLogger(ShardRegistry.class)
+                    .warn(
+                            "{} has waited {} for a shard callback to return, or for a thread of callbackExecutor",
+                            grant,
+                            Duration.ofNanos(timeoutNanos));
         }
-        return earlier == null ? current : earlier.processStart();
-    }
-
-    /** Returns the incarnation for a join; 0 lets the namespace assign one. */
-    long getIncarnation(InstanceId instanceId, ProcessStart processStart) {
-        JoinRecord earlier = joinRecords.get(instanceId);
-        if (earlier != null) {
-            return earlier.incarnation();
-        }
-        // Namespaces share no order of incarnations, so a replaced process ranks last in a new one.
-        return processStart.getIncarnation(
-                instanceId.setId().namespace(), replacedInstanceIds.contains(instanceId.id()) ? 1 : 0);
-    }
-
-    void recordJoin(InstanceId instanceId, ProcessStart processStart, long incarnation) {
-        joinRecords.put(instanceId, new JoinRecord(processStart, incarnation));
-        processStarts.put(instanceId.id(), processStart);
-        processStart.recordIncarnation(instanceId.setId().namespace(), incarnation);
-    }
-
-    /** The caller must add a holder with the result, which is dropped with its last holder. */
-    ListenerState getListenerState(SetId setId, ShardListener listener) {
-        return listenersBySet
-                .computeIfAbsent(setId, key -> new IdentityHashMap<>(2))
-                .computeIfAbsent(
-                        listener,
-                        key -> new ListenerState(new ShardCallbackQueue(
-                                context.getListenerExecutor(), context.getFallbackExecutor(), context::getNowNanos)));
     }
 
     /** Adds {@code holder} and returns the earlier holders of its shard. */
@@ -107,7 +101,6 @@ public final class ShardRegistry {
         List<ShardHolder> holders = holdersByShard.computeIfAbsent(getShardId(holder), key -> new ArrayList<>(1));
         List<ShardHolder> predecessors = List.copyOf(holders);
         holders.add(holder);
-        holder.getListenerState().holders.add(holder);
         return predecessors;
     }
 
@@ -117,13 +110,6 @@ public final class ShardRegistry {
         holders.remove(holder);
         if (holders.isEmpty()) {
             holdersByShard.remove(shardId);
-        }
-        holder.getListenerState().holders.remove(holder);
-        if (holder.getListenerState().holders.isEmpty()) {
-            listenersBySet.computeIfPresent(shardId.setId(), (key, listeners) -> {
-                listeners.remove(holder.getMembership().getListener());
-                return listeners.isEmpty() ? null : listeners;
-            });
         }
     }
 
@@ -135,9 +121,30 @@ public final class ShardRegistry {
                 .toList());
     }
 
+    /** Returns a signal that fires when a hung callback next blocks the release of any present grant. */
+    public Signal createHangSignal() {
+        return createHangSignal(membership -> true);
+    }
+
+    Signal createHangSignal(Predicate<DefaultShardMembership> awaited) {
+        Signal detected = new Signal();
+        holdersByShard.values().stream()
+                .flatMap(List::stream)
+                .filter(holder -> awaited.test(holder.getMembership()))
+                .forEach(holder -> holder.getHangDetected().addListener(detected::fire));
+        return detected;
+    }
+
     /** True while a shard callback of this client starts a blocking call. Callable from any thread. */
     public boolean isCallbackBlocking() {
-        return ShardHolder.isCallbackBlocking(membership -> equals(membership.getRegistry()));
+        return ShardCallbackQueue.isCallbackBlocking(membership -> equals(membership.getRegistry()));
+    }
+
+    private static QueueId getQueueId(DefaultShardMembership membership, int shard) {
+        return new QueueId(
+                membership.getSetId(),
+                membership.getListener(),
+                membership.getOptions().hasParallelCallbacks() ? shard : ALL_SHARDS);
     }
 
     private static ShardId getShardId(ShardHolder holder) {

@@ -179,6 +179,11 @@ public final class RequestHandler {
                 String node = request.getResumeNode().getNode();
                 yield runOnNode(request, node, binding -> nodeCommands.resume(node, binding));
             }
+            case ALLOCATE_PROCESS_NUMBER ->
+                catalog.call(request, deadlineNanos)
+                        .thenApply(reply -> AdminResponse.newBuilder()
+                                .setProcessNumber(reply.getProcessNumber())
+                                .build());
             case REMOVE_NODE -> removeNode(request, deadlineNanos);
             case CONFIRM_RESTART -> {
                 context.requireCatalog();

@@ -172,6 +172,10 @@ final class CatalogPrimary {
                                 deadlineNanos,
                                 entry -> forcedRecovery.recover(entry, request))
                         .thenApply(this::createGroupReply);
+            case ALLOCATE_PROCESS_NUMBER ->
+                store.allocateProcessNumber()
+                        .thenApply(number ->
+                                Reply.newBuilder().setProcessNumber(number).build());
             case IMPORT_KEYS -> importKeys(request.getImportKeys(), deadlineNanos);
             case FINISH_RESTORE ->
                 runWorkflow(

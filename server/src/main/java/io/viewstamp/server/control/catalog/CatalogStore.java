@@ -44,6 +44,9 @@ final class CatalogStore {
     private static final ByteString NEXT_GROUP_ID_KEY = ByteString.copyFromUtf8("next-group-id");
     // Present once a rebuilt catalog has a record for every group of the earlier ones.
     private static final ByteString INVENTORY_KEY = ByteString.copyFromUtf8("inventory-complete");
+    // Has no value. The revision of each write is a process number.
+    private static final ByteString PROCESS_NUMBER_KEY = ByteString.copyFromUtf8("process-number");
+    private static final int PROCESS_REVISION_BITS = 48;
     private static final int GROUP_ID_BLOCK_SIZE = 64;
     private static final int SCAN_PAGE_SIZE = 1_000;
 
@@ -87,6 +90,13 @@ final class CatalogStore {
 
     CompletableFuture<CommandResult> markInventoryComplete() {
         return write(Command.newBuilder().setPut(PutRequest.newBuilder().setKey(INVENTORY_KEY)));
+    }
+
+    /** Returns a number above all earlier ones. It starts with the generation, because a rebuilt catalog restarts its revisions. */
+    CompletableFuture<Long> allocateProcessNumber() {
+        return write(Command.newBuilder().setPut(PutRequest.newBuilder().setKey(PROCESS_NUMBER_KEY)))
+                .thenApply(result ->
+                        ((long) GroupIds.getGeneration(catalogId) << PROCESS_REVISION_BITS) + result.getRevision());
     }
 
     /** Returns true for a namespace's group that an earlier catalog has created. */

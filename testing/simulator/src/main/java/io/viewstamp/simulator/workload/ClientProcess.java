@@ -2,6 +2,7 @@ package io.viewstamp.simulator.workload;
 
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.spi.SimulatedExecutor;
 import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -37,7 +38,7 @@ final class ClientProcess {
                 .timeout(timeout)
                 .environment(runtime, runtime)
                 .random(random.split())
-                .callbackExecutor(this::runCallback)
+                .callbackExecutor((SimulatedExecutor) this::runCallback)
                 .build();
     }
 

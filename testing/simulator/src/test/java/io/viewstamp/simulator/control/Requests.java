@@ -37,7 +37,7 @@ public final class Requests {
                 .setDeleteNamespace(NamespaceName.newBuilder().setNamespace(namespace));
     }
 
-    static AdminRequest.Builder move(String namespace, String... nodes) {
+    public static AdminRequest.Builder move(String namespace, String... nodes) {
         return AdminRequest.newBuilder()
                 .setMoveNamespace(MoveNamespaceRequest.newBuilder()
                         .setNamespace(namespace)

@@ -6,6 +6,9 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.testsupport.ExpectedFailure;
@@ -87,7 +90,6 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @Test
-    @ExpectedFailure("A successor that joins sets in several namespaces can be replaced itself if its clock is behind")
     void successorWhoseClockIsBehindWinsAfterJoiningANewNamespaceFirst() {
         ScriptedClient successor = startSuccessorWithClockBehind();
         ShardMembership predecessor = joinShardSet(client, ScriptedClient.NAMESPACE);
@@ -123,7 +125,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {2, FeatureLevel.PREVIOUS, FeatureLevel.CURRENT})
     void oneProcessWinsAfterAFirstJoinWithAnEndedSession(int featureLevel) {
         startClusterWithGroupLevel(featureLevel);
         ScriptedClient other = new ScriptedClient(cluster, "other");
@@ -174,14 +176,12 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @Test
-    @ExpectedFailure("Below feature level 3, a successor whose first join finds its session ended can be replaced")
     void successorWinsAfterAFirstJoinWithAnEndedSessionAtLevelTwo() {
         startClusterWithGroupLevel(2);
         assertTakeoverAfterEndedSession();
     }
 
     @Test
-    @ExpectedFailure("A successor whose first join finds its session ended can be replaced if its clock is behind")
     void successorWhoseClockIsBehindWinsAfterAFirstJoinWithAnEndedSession() {
         startCluster();
         client.runtime.setWallClockOffsetMicros(60_000_000);
@@ -220,19 +220,9 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void pendingFirstJoinOfAReplacedProcessDisplacesNobody(int featureLevel) {
-        assertTakeoverDuringPendingFirstJoin(featureLevel, /* isReplacementDelivered= */ true);
-    }
-
-    @Test
-    @ExpectedFailure("A delayed first join displaces the successor if its process has not learned of its replacement")
-    void pendingFirstJoinDisplacesNobodyBeforeTheReplacementIsDelivered() {
-        assertTakeoverDuringPendingFirstJoin(3, /* isReplacementDelivered= */ false);
-    }
-
-    private void assertTakeoverDuringPendingFirstJoin(int featureLevel, boolean isReplacementDelivered) {
-        cluster = ScriptedCluster.startWithGroupLevel(6, seed, featureLevel);
+    @ValueSource(booleans = {true, false})
+    void pendingFirstJoinDisplacesNobody(boolean isReplacementDelivered) {
+        cluster = ScriptedCluster.startInitialized(6, seed);
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         List<String> routingNodes = cluster.getNodeNames().subList(0, 3);
         List<String> billingNodes = cluster.getNodeNames().subList(3, 6);
@@ -258,6 +248,80 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         assertThat(pending).isNotDone();
 
         assertTakeover(List.of(replaced, client.await(pending)), successors);
+    }
+
+    @Test
+    void successorTakesOverInBothNamespacesWhileTheCatalogIsDown() {
+        startClusterWithoutCatalog();
+        client.runtime.setWallClockOffsetMicros(60_000_000);
+        List<ShardMembership> predecessors = List.of(joinShardSet(client, "routing"), joinShardSet(client, "billing"));
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        Session routing = openSession(successor, "routing");
+        Session billing = openSession(successor, "billing");
+
+        CompletableFuture<ShardMembership> first = startJoin(successor, billing);
+        CompletableFuture<ShardMembership> second = startJoin(successor, routing);
+
+        assertTakeover(predecessors, List.of(successor.await(first), successor.await(second)));
+    }
+
+    @Test
+    void predecessorWaitsInAFurtherNamespaceWhileTheCatalogIsDown() {
+        startClusterWithoutCatalog();
+        client.runtime.setWallClockOffsetMicros(60_000_000);
+        joinShardSet(client, "routing");
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        ShardMembership holder = joinShardSet(successor, "billing");
+
+        CompletableFuture<ShardMembership> waiting = startJoin(client, openSession(client, "billing"));
+        cluster.runForMillis(5000);
+        assertThat(waiting).isNotDone();
+        assertThat(holder.getOwnedShards()).hasSize(4);
+
+        successor.await(holder.leaveAsync());
+        assertThat(client.await(waiting).isReplaced()).isFalse();
+    }
+
+    @Test
+    void numbersOfARebuiltCatalogExceedTheEarlierOnes() {
+        startClusterWithSeparateCatalog();
+        for (int index = 0; index < 50; index++) {
+            cluster.run(
+                    "n4",
+                    AdminRequest.newBuilder()
+                            .setAllocateProcessNumber(NamespaceName.newBuilder().setNamespace("routing")));
+        }
+        ShardMembership predecessor = joinShardSet(client, "routing");
+        stopCatalog();
+        cluster.run(
+                "n4",
+                AdminRequest.newBuilder()
+                        .setForceRecovery(NamespaceName.newBuilder().setNamespace("_catalog")));
+        cluster.runForMillis(5000);
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+
+        assertTakeover(
+                List.of(predecessor), List.of(joinShardSet(successor, "billing"), joinShardSet(successor, "routing")));
+    }
+
+    private void startClusterWithSeparateCatalog() {
+        cluster = ScriptedCluster.startInitialized(6, seed);
+        cluster.run("n4", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.run("n4", Requests.create("routing", "n4", "n5", "n6"));
+        cluster.run("n4", Requests.create("billing", "n4", "n5", "n6"));
+        cluster.runForMillis(2000);
+        client = new ScriptedClient(cluster, "predecessor");
+    }
+
+    private void startClusterWithoutCatalog() {
+        startClusterWithSeparateCatalog();
+        stopCatalog();
+    }
+
+    private void stopCatalog() {
+        cluster.getNode("n1").kill();
+        cluster.getNode("n2").kill();
+        cluster.runForMillis(2000);
     }
 
     private ScriptedClient startSuccessorWithClockBehind() {

@@ -112,7 +112,7 @@ class AuthorizationTest extends SecuredClusterFixture {
                     requests.add(Request.newBuilder()
                             .setGroupId(ordersGroupId)
                             .setAdmin(setBody(AdminRequest.newBuilder(), field, "secrets")));
-                    if (!field.getName().equals("status")) {
+                    if (!Set.of("status", "allocate_process_number").contains(field.getName())) {
                         requests.add(
                                 Request.newBuilder().setAdmin(setBody(AdminRequest.newBuilder(), field, "orders")));
                     }

@@ -1,0 +1,106 @@
+package io.viewstamp.statemachine.shards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ProcessIdentity;
+import io.viewstamp.statemachine.TestFleet;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IdentityOrderTest {
+    private final TestFleet fleet = new TestFleet(4);
+
+    /** Returns the join of a process that has started in another namespace. */
+    private JoinShardSetRequest.Builder createJoin(long processId, long number) {
+        return fleet.createJoin("pod")
+                .setStartedElsewhere(true)
+                .setProcess(ProcessIdentity.newBuilder().setId(processId).setNumber(number));
+    }
+
+    private void assertRefused(JoinShardSetRequest.Builder join, FailureCode expectedCode) {
+        assertThat(fleet.getJoinFailure(join).getCode()).isEqualTo(expectedCode);
+    }
+
+    private TestFleet.Member assertTakeover(TestFleet.Member holder, JoinShardSetRequest.Builder join) {
+        TestFleet.Member successor = fleet.join(join);
+        fleet.runFor(TestFleet.BATCH_MILLIS);
+        assertThat(holder.replacedMemberId).isEqualTo(holder.membership.getMemberId());
+        assertThat(successor.getShards()).hasSize(4);
+        return successor;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void numbersDecideWhateverTheClocks(boolean isHolderPresent) throws IOException {
+        TestFleet.Member holder =
+                fleet.join(createJoin(1, 20).setStartMicros(5000).setRejoinTimeoutMillis(60_000));
+        if (!isHolderPresent) {
+            holder.close();
+        }
+        fleet.failOverToRestoredReplica();
+
+        assertRefused(createJoin(2, 19).setStartMicros(9000).setStartedElsewhere(false), FailureCode.INSTANCE_REPLACED);
+        assertThat(fleet.join(createJoin(3, 21).setStartMicros(1000)).membership.getPredecessorId())
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20})
+    void processWithoutProofWaitsUntilTheHolderHasLeft(long holderNumber) {
+        TestFleet.Member holder = fleet.join(createJoin(1, holderNumber));
+        JoinShardSetRequest.Builder join = createJoin(2, 20 - holderNumber);
+        join.getProcessBuilder().setStartGeneration(holder.membership.getIncarnation() - 1);
+
+        assertRefused(join, FailureCode.INSTANCE_IN_USE);
+        assertThat(holder.replacedMemberId).isZero();
+        holder.close();
+        assertThat(fleet.join(join).membership.getPredecessorId()).isZero();
+    }
+
+    @Test
+    void sessionThatIsOpenedAfterTheHoldersJoinIsProof() {
+        TestFleet.Member holder = fleet.join(createJoin(1, 20));
+        JoinShardSetRequest.Builder join = createJoin(2, 0);
+        join.getProcessBuilder().setStartGeneration(holder.membership.getIncarnation() + 1);
+
+        assertTakeover(holder, join);
+        // This process has not received its incarnation.
+        assertRefused(createJoin(1, 20), FailureCode.INSTANCE_REPLACED);
+    }
+
+    @Test
+    void takeoverInAnotherSetIsProof() {
+        TestFleet.Member holder = fleet.join(createJoin(1, 0));
+        JoinShardSetRequest.Builder join = createJoin(2, 0);
+        join.getProcessBuilder().setPredecessorId(1);
+
+        assertTakeover(holder, join);
+    }
+
+    @Test
+    void processTakesOverFromItsEarlierSession() {
+        assertTakeover(fleet.join(createJoin(1, 0)), createJoin(1, 0));
+    }
+
+    @Test
+    void clientsWithAndWithoutIdentitiesReplaceEachOther() {
+        TestFleet.Member first = fleet.join(fleet.createJoin("pod"));
+        TestFleet.Member second = assertTakeover(first, createJoin(1, 20).setStartedElsewhere(false));
+        assertRefused(
+                fleet.createJoin("pod").setIncarnation(first.membership.getIncarnation()), FailureCode.ALREADY_EXISTS);
+
+        assertTakeover(second, fleet.createJoin("pod"));
+        assertRefused(
+                createJoin(1, 20).setStartedElsewhere(false).setIncarnation(second.membership.getIncarnation()),
+                FailureCode.INSTANCE_REPLACED);
+    }
+
+    @Test
+    void identityWithoutAnIdIsInvalid() {
+        assertRefused(createJoin(0, 20), FailureCode.INVALID_ARGUMENT);
+    }
+}
