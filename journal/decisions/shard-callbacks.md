@@ -1,36 +1,52 @@
-# Ordering and timing out shard callbacks
+# Shard callbacks: one queue and one deadline
 
 ## Problem
 
-Each membership had its own serial executor, and `Session.close()` of an expired session returned at once. A worker that
-was paused beyond its TTL rejoined while its old `onReleased` calls were still queued. They then stopped shards that the
-new membership had started: with 20 ms per callback, it owned 50 shards and ran 33 to 42.
+Release 0.3.0 promised two things about a serial callback that hangs: callbacks never overlap, and the shards behind it still move, after their own `onReleased`.
+Both cannot hold. It compromised with a bypass after two release timeouts, at least 15 s more, not counting pauses, for at most two tasks, on a fallback executor.
+It also searched stack traces for `Runtime.exit`, and let `resign()` return early only in those callbacks that it knew to block the release. Each rule had been added for one bug.
 
-## Which callbacks to order
+## Options
 
-| Option | Consequence |
+| For the shards behind a hung callback | Result |
 |---|---|
-| Only make `close()` wait | Misses applications that rejoin from `whenEnded()`. |
-| Order by listener object | Misses an anonymous listener per session, which the manual showed. |
-| Order every grant of a shard in the process | One hung worker blocks the other workers of its process, and static state leaks between simulated processes. |
-| **Order within a client by listener or worker name, and make every close wait** | Covers both styles. A new client is ordered by the close of the old one. |
+| Release them on another thread | Application code that relies on serial callbacks runs concurrently, without locks. |
+| Move them without a callback | The work was never told to stop, and runs beside its successor. |
+| **Keep them, and report them as `stuck`** | Chosen. It costs availability, and the operator can evict the worker. |
 
-A grant whose predecessor has timed out and still runs is resigned as a failed acquisition. Waiting would show the shard
-as owned while nothing runs it.
+## Design
 
-## Serial listeners
+`ShardCallbackQueue` runs callbacks in order. There is one per shard, or one per listener and set if callbacks are serial. It knows when its running callback started,
+or, while it waits for a thread, when any callback of the client last returned. Each grant has one timer, which compares that time with a timeout:
 
-Released listeners were promised one call at a time and indexes below their count, so the overload without options keeps
-both. The first design counted the release timeout from the request. For 2,000 shards at 50 ms each, that would move 1,400
-shards whose listener had not been told. It now counts from the start of the callback that causes the delay. Running the
-queue past a hung callback was rejected: it would race with a listener that has no locks.
+| The grant | After | Effect |
+|---|---|---|
+| Runs its own callback, and must be released | The release timeout | It moves, with forced release. |
+| Waits for `onAcquired` | The release timeout, at least 30 s | It is declined. |
+| Waits for, or may not be taken from, `onReleased` | The same | It stays. A close or leave stops waiting. |
 
-## `shards join`
+The last row replaces the search for `Runtime.exit`: a callback that waits for a shutdown hook is one more hung callback. Asking the JVM whether it is shutting down was rejected,
+because that is also true in the hook of an ordinary SIGTERM. The queue asks its executor for a thread again at each hang, which covers an executor that discards tasks.
 
-A program behind a pipe has no `isOwner`, and may have no way to fence. It is therefore killed at the release timeout,
-where a Java listener is left running. The cost is that its other shards move too.
+`resign()` of a shard returns at once in any shard callback. The client cannot know which locks or threads a release needs.
 
-`elect` ends its command when renewals fail. Doing that here would restart every worker in a cluster outage, and a restarted
-predecessor counts as a new process and displaces its successor. So the watchdog has a deadline only while the program holds
-a shard, and `shards join` opens a new session by itself. A drift margin of 30% makes the client report the loss early
-enough for an answer, without a second timer.
+A further kind of callback implements `ShardCallbackQueue.Owner`, and takes the shard's queue from `ShardRegistry.retainQueue`.
+
+## Bulk releases
+
+`shards join` writes all release events at once, and started all their timeouts then. A command that needs 20 ms for each was killed after about 1,450 of 2,000. Now only the oldest unanswered
+release has a deadline, which starts when it becomes the oldest. Restarting it at any answer was rejected: other shards' answers would hide one that hangs. The Java client counts from the start of each callback.
+
+## Cost
+
+- The shards behind a hung callback are unserved until it returns or the worker is evicted. Before, they moved after about a minute.
+- A serial `onAcquired` that takes over 30 s, and over the release timeout, makes the client decline the grants behind it. Before, they stayed unserved without any sign for as long as it ran.
+- A close can return while a callback of more than 30 s still runs. If the process then exits, its remaining shards move after the TTL.
+- Each grant has a timer for its first 30 s. Before, only grants of a `callbackExecutor` had.
+- Under `shards join`, a release that hangs behind slow ones is noticed later by the time that those take.
+- The set still counts its own timeout from the request. A long series of releases shows as `stuck` near its end, although it makes progress.
+
+## The start script and SIGCONT
+
+The JVM now repeats SIGCONT every millisecond until the script's process name is gone, which closes [the remaining race](../bugs/sigcont-starts-unguarded-command.md).
+That name contains a slash, so no command can have it. The cost is a millisecond or two per start.

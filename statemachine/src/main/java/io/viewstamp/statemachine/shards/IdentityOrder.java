@@ -57,6 +57,9 @@ final class IdentityOrder {
         if (process.getNumber() != 0 && other.getNumber() != 0) {
             return process.getNumber() > other.getNumber();
         }
+        if (process.getStartGeneration() != 0 && other.getStartGeneration() != 0) {
+            return process.getStartGeneration() > other.getStartGeneration();
+        }
         return process.getPredecessorId() == other.getId() || process.getStartGeneration() > otherIncarnation;
     }
 

@@ -73,12 +73,11 @@ final class Worker {
     /** The value of the worker's present or last member. */
     ByteString value;
 
-    /** The incarnation of the worker's last former member; 0 below feature level 3. */
-    /** That of its present or last member; null if that has sent none. */
+    /** The identity of the worker's present or last member; null if that member has sent none. */
     @Nullable
     ProcessIdentity process;
 
-    /** That of its last former member; 0 below feature level 3. */
+    /** The incarnation of the worker's last former member; 0 below feature level 3. */
     long formerIncarnation;
 
     /** When the process of its present or last member first joined a set; 0 if unknown. */

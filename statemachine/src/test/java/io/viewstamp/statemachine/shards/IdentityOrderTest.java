@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.shards;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FailureCode;
@@ -70,6 +71,17 @@ class IdentityOrderTest {
         assertTakeover(holder, join);
         // This process has not received its incarnation.
         assertRefused(createJoin(1, 20), FailureCode.INSTANCE_REPLACED);
+    }
+
+    @Test
+    void sessionsOrderProcessesThatStartInOneNamespaceAtTheSameTime() {
+        List<JoinShardSetRequest.Builder> joins = List.of(createJoin(1, 0), createJoin(2, 0), createJoin(3, 20));
+        joins.forEach(join -> join.getProcessBuilder().setStartGeneration(join.getProcess().getId()));
+        TestFleet.Member holder = fleet.join(joins.get(1));
+        assertThat(holder.membership.getIncarnation()).isGreaterThanOrEqualTo(3);
+
+        assertRefused(joins.get(0), FailureCode.INSTANCE_REPLACED);
+        assertTakeover(holder, joins.get(2));
     }
 
     @Test
