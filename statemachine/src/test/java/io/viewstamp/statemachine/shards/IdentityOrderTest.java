@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.shards;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FailureCode;
@@ -8,6 +7,7 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.statemachine.TestFleet;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +76,8 @@ class IdentityOrderTest {
     @Test
     void sessionsOrderProcessesThatStartInOneNamespaceAtTheSameTime() {
         List<JoinShardSetRequest.Builder> joins = List.of(createJoin(1, 0), createJoin(2, 0), createJoin(3, 20));
-        joins.forEach(join -> join.getProcessBuilder().setStartGeneration(join.getProcess().getId()));
+        joins.forEach(join ->
+                join.getProcessBuilder().setStartGeneration(join.getProcess().getId()));
         TestFleet.Member holder = fleet.join(joins.get(1));
         assertThat(holder.membership.getIncarnation()).isGreaterThanOrEqualTo(3);
 
