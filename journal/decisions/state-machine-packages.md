@@ -26,7 +26,7 @@ removed afterwards.
 numbers of acquisitions, and the fields that lock holds use. Short branches on a level stay where they apply.
 
 A `CommandHandler` has the validation, the primary's additions to the entry, the cost, the priority and the execution of one family. One class
-per command was rejected: most of the 20 commands need a few lines, and those of a family share their helpers. `CommandHandlers` fails to load unless each
+per command was rejected: most of the 21 commands need a few lines, and those of a family share their helpers. `CommandHandlers` fails to load unless each
 command has exactly one handler, which replaces the compiler's check of an exhaustive switch.
 
 The required level is not in the handlers, although that was the plan. The Java client checks it too, and cannot depend on `statemachine`, so
