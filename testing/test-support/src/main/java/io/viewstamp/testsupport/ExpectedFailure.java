@@ -14,6 +14,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-    /** The bug, as the known issues in README.md describe it. */
+    /** The bug, as docs/reference/known-issues.md describes it. */
     String value();
 }
