@@ -28,7 +28,9 @@ def main():
             shard, token = message["shard"], message["token"]
             log_line(f"acquired shard={shard} token={token}")
             stop_event = threading.Event()
-            thread = threading.Thread(target=process_shard, args=(shard, token, stop_event), daemon=True)
+            thread = threading.Thread(
+                target=process_shard, args=(shard, token, stop_event), daemon=True
+            )
             tasks_by_shard[shard] = (thread, stop_event)
             thread.start()
         elif message["event"] == "release":

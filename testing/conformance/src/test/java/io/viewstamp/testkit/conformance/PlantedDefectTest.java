@@ -15,7 +15,7 @@ class PlantedDefectTest {
 
     @BeforeAll
     static void startSuite() {
-        suite = new ConformanceSuite(ConformanceSuite.findAdapterCommand(ConformanceTest.CHECKOUT, "java"), null);
+        suite = new ConformanceSuite(ConformanceSuite.findAdapterCommand(ClientDirectories.CHECKOUT, "java"), null);
     }
 
     @AfterAll

@@ -1,0 +1,1 @@
+"""Connections, routing and retries. Everything here is confined to one asyncio event loop."""

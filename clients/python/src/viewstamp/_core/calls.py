@@ -1,0 +1,164 @@
+"""Calls, and the queues that limit how many are in flight."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+
+from viewstamp import _proto as proto
+from viewstamp._core.nodes import Node, compute_backoff
+from viewstamp.errors import ViewstampError
+
+_MIN_WINDOW = 16
+_MAX_WINDOW = 1024
+
+# Bounds the bytes that a renewal or a ping waits behind on its connection.
+_MAX_IN_FLIGHT_BYTES = 1 << 20
+
+
+class Call:
+    """One operation across all its attempts, of which at most one is awaited at a time."""
+
+    __slots__ = ("attempt_id", "deadline", "group_id", "is_unresolved", "node", "request", "size")
+
+    is_stream = False
+
+    def __init__(self, request: proto.Request, deadline: float, group_id: int) -> None:
+        self.request = request
+        self.deadline = deadline
+        # If not 0, no other group may get the call. After a response, the group that has sent it.
+        self.group_id = group_id
+        self.size = 0
+        # The node and request id of the awaited attempt.
+        self.node: Node | None = None
+        self.attempt_id = 0
+        # An earlier attempt of this write may have executed.
+        self.is_unresolved = False
+
+    def is_abandoned(self) -> bool:
+        return False
+
+    def handle_response(self, response: proto.Response) -> None:
+        raise NotImplementedError
+
+    def handle_error(self, error: ViewstampError) -> None:
+        raise NotImplementedError
+
+
+class UnaryCall(Call):
+    """A call with one response. Whoever completes or cancels `future` abandons the call."""
+
+    __slots__ = ("future",)
+
+    def __init__(self, request: proto.Request, deadline: float, group_id: int = 0) -> None:
+        super().__init__(request, deadline, group_id)
+        self.future: asyncio.Future[proto.Response] = asyncio.get_running_loop().create_future()
+
+    def is_abandoned(self) -> bool:
+        return self.future.done()
+
+    def handle_response(self, response: proto.Response) -> None:
+        if not self.future.done():
+            self.future.set_result(response)
+
+    def handle_error(self, error: ViewstampError) -> None:
+        if not self.future.done():
+            self.future.set_exception(error)
+
+
+class StreamCall(Call):
+    """A call with many responses. Each attempt sends `request` as it is then.
+
+    `on_response` also gets whether the response is the first of its attempt.
+    """
+
+    __slots__ = ("_answered_attempt", "_on_error", "_on_response")
+
+    is_stream = True
+
+    def __init__(
+        self,
+        request: proto.Request,
+        on_response: Callable[[proto.Response, bool], None],
+        on_error: Callable[[ViewstampError], None],
+        group_id: int = 0,
+    ) -> None:
+        super().__init__(request, math.inf, group_id)
+        self._on_response = on_response
+        self._on_error = on_error
+        self._answered_attempt: tuple[Node | None, int] | None = None
+
+    def handle_response(self, response: proto.Response) -> None:
+        previous_attempt, self._answered_attempt = self._answered_attempt, (self.node, response.id)
+        self._on_response(response, previous_attempt != self._answered_attempt)
+
+    def handle_error(self, error: ViewstampError) -> None:
+        self._on_error(error)
+
+
+class CallQueue:
+    """The unfinished calls of one kind, in the order of their start."""
+
+    def __init__(self) -> None:
+        self.calls: dict[Call, None] = {}
+        self.in_flight_count = 0
+        # Since when the current member has owed this queue a response.
+        self.waiting_since = math.inf
+        # May still contain calls that have been removed.
+        self._unsent: deque[Call] = deque()
+        self._in_flight_bytes = 0
+        self._window = _MAX_WINDOW
+        self._paused_until = 0.0
+        self._overload_count = 0
+
+    def add_call(self, call: Call) -> None:
+        self.calls[call] = None
+        self._unsent.append(call)
+
+    def remove_call(self, call: Call) -> None:
+        del self.calls[call]
+        if not self.calls:
+            self._unsent.clear()
+
+    def retry_call(self, call: Call) -> None:
+        self._unsent.appendleft(call)
+
+    def take_sendable(self, now: float) -> Call | None:
+        """Returns the next call if it may be sent now. The caller must then send it."""
+        while self._unsent and now >= self._paused_until:
+            call = self._unsent[0]
+            if call not in self.calls or call.node is not None:
+                self._unsent.popleft()
+            elif call.is_abandoned():
+                self.remove_call(call)
+            elif self._has_capacity(call):
+                self.in_flight_count += 1
+                self._in_flight_bytes += call.size
+                self.waiting_since = min(self.waiting_since, now)
+                return self._unsent.popleft()
+            else:
+                break
+        return None
+
+    def record_attempt_end(self, call: Call) -> None:
+        self.in_flight_count -= 1
+        self._in_flight_bytes -= call.size
+
+    def record_response(self, now: float) -> None:
+        self.waiting_since = now if self.in_flight_count else math.inf
+
+    def record_result(self) -> None:
+        self._overload_count = 0
+        if self._window < _MAX_WINDOW:
+            self._window += 1
+
+    def record_overload(self, now: float, min_delay_seconds: float) -> None:
+        # The refusals of one window count once.
+        if now >= self._paused_until:
+            self._paused_until = now + compute_backoff(self._overload_count, 0.01, 0.5)
+            self._overload_count += 1
+            self._window = max(_MIN_WINDOW, self._window // 2)
+        self._paused_until = max(self._paused_until, now + min_delay_seconds)
+
+    def _has_capacity(self, call: Call) -> bool:
+        return self.in_flight_count < self._window and self._in_flight_bytes < _MAX_IN_FLIGHT_BYTES

@@ -1,0 +1,429 @@
+"""Sends the calls of one namespace to a member of its group, until each has a result."""
+
+import asyncio
+import copy
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from viewstamp import _proto as proto
+from viewstamp._core import clock
+from viewstamp._core.calls import Call, CallQueue, UnaryCall
+from viewstamp._core.members import MemberSelector
+from viewstamp._core.nodes import Node, NodePool
+from viewstamp._core.resolver import Resolver
+from viewstamp._core.writes import WriteQueue
+from viewstamp.errors import (
+    InvalidArgumentError,
+    OutcomeUnknownError,
+    ViewstampError,
+    create_error,
+)
+
+# Leaves room for ids and numbers, whose size differs between the attempts of a call.
+MAX_REQUEST_BYTES = 1536 * 1024 - 128
+
+_TICK_SECONDS = 0.01
+
+# For a member that answers pings but no call.
+_STALL_SECONDS = 0.5
+_MAX_FAILOVER_COUNT = 6
+
+# How long the calls may lack a working member before any node is asked for the route.
+_RESOLVE_DELAY_SECONDS = 0.5
+
+_MEMBER_REFUSALS = frozenset((proto.NOT_PRIMARY, proto.UNAVAILABLE, proto.OUTCOME_UNKNOWN))
+
+# The failures that are the result of a request number, and so of all attempts of a write.
+_FINAL_FAILURES = frozenset(
+    (
+        proto.FENCED,
+        proto.QUOTA_EXCEEDED,
+        proto.SESSION_NOT_FOUND,
+        proto.NOT_FOUND,
+        proto.ALREADY_EXISTS,
+        proto.COMPACTED,
+        proto.FUTURE_REVISION,
+        proto.FAILED_PRECONDITION,
+        proto.INVALID_ARGUMENT,
+        proto.LIMIT_EXCEEDED,
+    )
+)
+
+
+class Channel:
+    """All calls in flight use one member. An established stream stays where it was opened."""
+
+    def __init__(self, pool: NodePool, namespace: str) -> None:
+        self.pool = pool
+        self.namespace = namespace
+        # 0 while no route is known.
+        self.group_id = 0
+        # Each is called with the reason when the current group is deleted or replaced.
+        self.group_end_listeners: set[Callable[[str], None]] = set()
+        self._urgent_calls = CallQueue()
+        self._writes = WriteQueue()
+        self._reads = CallQueue()
+        self._queues = (self._urgent_calls, self._writes, self._reads)
+        self._established_streams: dict[Call, None] = {}
+        self._selector: MemberSelector | None = None
+        self._resolver: Resolver | None = None
+        self._retired_group_id = 0
+        self._member: Node | None = None
+        self._registration: UnaryCall | None = None
+        self._last_refusal = ""
+        # The moves since the last response. Each doubles the time that the next member gets.
+        self._failover_count = 0
+        # Since when the calls have had no result.
+        self._unserved_since = math.inf
+        self._next_deadline = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_send_scheduled = False
+        pool.listeners.append(self)
+
+    def start_call(self, call: Call) -> None:
+        """Queues a read, a write or a stream. Raises an error if it can never be sent."""
+        self.pool.check_usable()
+        call.size = call.request.ByteSize()
+        if call.size > MAX_REQUEST_BYTES:
+            raise InvalidArgumentError(
+                f"a request of {call.size} bytes exceeds the limit of {MAX_REQUEST_BYTES} bytes"
+            )
+        if call.group_id not in (0, self.group_id):
+            raise create_error(proto.NAMESPACE_NOT_FOUND, self._describe_group_end())
+        self._get_queue(call).add_call(call)
+        self._next_deadline = min(self._next_deadline, call.deadline)
+        self._schedule_send()
+
+    def cancel_call(self, call: Call) -> None:
+        """Removes `call`, if it is unfinished, without reporting to it."""
+        self._end_attempt(call)
+        self._established_streams.pop(call, None)
+        queue = self._get_queue(call)
+        if call in queue.calls:
+            queue.remove_call(call)
+
+    def close(self) -> None:
+        if self._writes.client_id and not self._writes.calls and self._member is not None:
+            request = self._writes.create_unregistration()
+            request.group_id = self.group_id
+            self._member.send_request(request, lambda _: None)
+        self._fail_calls(self._list_calls(), proto.UNAVAILABLE, "the client is closed")
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def describe_problem(self) -> str:
+        if self._selector is None:
+            return self._resolver.describe_problem() if self._resolver else "no route is known"
+        failures = [node.failure.message for node in self._selector.members if node.failure]
+        return self._last_refusal or "; ".join(failures) or "no member has answered"
+
+    def on_node_changed(self, node: Node) -> None:
+        if not node.is_ready:
+            self._retry_calls(call for call in self._list_calls() if call.node is node)
+        if self._resolver is not None:
+            self._resolver.on_node_changed(node)
+        self._schedule_send()
+
+    def on_notice(self, response: proto.Response) -> None:
+        if response.HasField("route_change"):
+            self._offer_route(response.route_change)
+        elif response.HasField("address_change") and self._selector is not None:
+            self._selector.update_address(response.address_change)
+
+    # Sending
+
+    def _get_queue(self, call: Call) -> CallQueue:
+        body = call.request.WhichOneof("body")
+        if body in ("renew_sessions", "watch_grants") or call is self._registration:
+            return self._urgent_calls
+        return self._writes if body == "write" else self._reads
+
+    def _list_calls(self) -> list[Call]:
+        return [call for queue in self._queues for call in queue.calls] + list(
+            self._established_streams
+        )
+
+    def _schedule_send(self) -> None:
+        if not self._is_send_scheduled:
+            self._is_send_scheduled = True
+            asyncio.get_running_loop().call_soon(self._send_calls)
+
+    def _send_calls(self) -> None:
+        self._is_send_scheduled = False
+        if not any(queue.calls for queue in self._queues):
+            self._unserved_since = math.inf
+            self._stop_resolver()
+            return
+        now = clock.get_time()
+        self._unserved_since = min(self._unserved_since, now)
+        if self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(_TICK_SECONDS, self._run_timer)
+        if self._selector is None or now - self._unserved_since > _RESOLVE_DELAY_SECONDS:
+            self._poll_resolver(now)
+        member = self._select_member(now)
+        if member is None:
+            return
+        if self._writes.calls and not self._writes.client_id and self._registration is None:
+            command = proto.Command(register_client=proto.Empty())
+            self._start_registration(proto.Request(write=proto.Write(command=command)))
+        for queue in self._queues:
+            while (call := queue.take_sendable(now)) is not None:
+                request = call.request
+                request.group_id = self.group_id
+                request.timeout_millis = (
+                    0
+                    if call.deadline == math.inf
+                    else max(1, min(int((call.deadline - now) * 1000), 2**31 - 1))
+                )
+                call.node = member
+                call.attempt_id = member.send_request(
+                    request, partial(self._on_response, queue, call, member)
+                )
+
+    def _select_member(self, now: float) -> Node | None:
+        selector, current = self._selector, self._member
+        if selector is None:
+            return None
+        is_stalled = self._get_wait_seconds(now) > _STALL_SECONDS * (1 << self._failover_count)
+        if current is not None and is_stalled:
+            selector.demote_member(current, now)
+        best = selector.select_member(now)
+        self._writes.is_held = False
+        if best is None or best is current:
+            return best
+        if current is not None and (is_stalled or not selector.is_usable(current, now)):
+            self._failover_count = min(self._failover_count + 1, _MAX_FAILOVER_COUNT)
+            # The grants must not wait until the connection to a silent member times out.
+            self._retry_calls(
+                call
+                for call in self._list_calls()
+                if call.node not in (None, best)
+                and (call not in self._established_streams or call.request.HasField("watch_grants"))
+            )
+        elif self._writes.in_flight_count:
+            # In a planned move the writes in flight finish first, so that none is repeated.
+            self._writes.is_held = True
+            return current
+        self._member = best
+        for queue in self._queues:
+            queue.waiting_since = now if queue.in_flight_count else math.inf
+        return best
+
+    def _get_wait_seconds(self, now: float) -> float:
+        return now - min(queue.waiting_since for queue in self._queues)
+
+    def _run_timer(self) -> None:
+        self._timer = None
+        now = clock.get_time()
+        if now >= self._next_deadline:
+            self._expire_calls(now)
+        if self._member is not None:
+            late_seconds = self._member.get_late_seconds() * (1 << max(0, self._failover_count - 2))
+            if self._get_wait_seconds(now) > late_seconds:
+                self._member.ping_if_silent(now, late_seconds)
+        self._send_calls()
+
+    def _expire_calls(self, now: float) -> None:
+        calls = [call for queue in self._queues for call in queue.calls]
+        message = f"timeout elapsed for namespace {self.namespace!r}: {self.describe_problem()}"
+        self._fail_calls(
+            [call for call in calls if call.deadline <= now], proto.UNAVAILABLE, message
+        )
+        deadlines = (call.deadline for call in calls if call.deadline > now)
+        # A scan of a long queue must not take most of the loop's time.
+        self._next_deadline = max(min(deadlines, default=math.inf), now + len(calls) * 5e-6)
+
+    # Responses
+
+    def _on_response(
+        self, queue: CallQueue, call: Call, member: Node, response: proto.Response
+    ) -> None:
+        is_failure = response.HasField("failure")
+        if call.is_stream and call in self._established_streams:
+            if not is_failure:
+                call.handle_response(response)
+                return
+            self._end_attempt(call)
+            del self._established_streams[call]
+            queue.calls[call] = None
+        else:
+            self._failover_count = 0
+            queue.record_attempt_end(call)
+            queue.record_response(clock.get_time())
+            if is_failure or not call.is_stream:
+                member.forget_request(call.attempt_id)
+                call.node = None
+        self._schedule_send()
+        if is_failure:
+            self._handle_failure(queue, call, member, response.failure)
+            return
+        queue.remove_call(call)
+        queue.record_result()
+        self._record_service()
+        call.group_id = self.group_id
+        if call.is_stream:
+            call.deadline = math.inf
+            self._established_streams[call] = None
+        call.handle_response(response)
+
+    def _record_service(self) -> None:
+        self._unserved_since = math.inf
+        self._last_refusal = ""
+        if self._selector is not None:
+            self._selector.record_result()
+        self._stop_resolver()
+
+    def _handle_failure(
+        self, queue: CallQueue, call: Call, member: Node, failure: proto.Failure
+    ) -> None:
+        code, now, delay_seconds = failure.code, clock.get_time(), failure.retry_delay_millis / 1000
+        self._last_refusal = failure.message
+        if code in _FINAL_FAILURES:
+            self._record_service()
+            call.is_unresolved = False
+            self._fail_calls([call], code, failure.message)
+        elif code in _MEMBER_REFUSALS:
+            call.is_unresolved |= code == proto.OUTCOME_UNKNOWN and queue is self._writes
+            queue.retry_call(call)
+            if self._selector is not None:
+                self._selector.record_refusal(member, now, delay_seconds)
+            self._offer_route(failure.route)
+        elif code in (proto.OVERLOADED, proto.OUT_OF_ORDER):
+            write = call.request.write
+            # No predecessor explains OUT_OF_ORDER for the lowest number, which must not spin.
+            if code == proto.OVERLOADED or write.request_number == write.lowest_pending_number:
+                queue.record_overload(now, delay_seconds)
+            self._unserved_since = math.inf
+            queue.retry_call(call)
+        elif code == proto.NAMESPACE_NOT_FOUND:
+            queue.retry_call(call)
+            self._retire_group()
+        elif code == proto.CLIENT_EVICTED and queue is self._writes:
+            # The pause keeps a full client table from causing a loop of registrations.
+            queue.record_overload(now, delay_seconds)
+            self._start_registration(self._writes.create_unregistration())
+            self._discard_client_id(code, failure.message)
+        else:
+            self._fail_calls([call], code, failure.message)
+
+    def _end_attempt(self, call: Call) -> None:
+        """Stops waiting for the call's attempt, which may still execute."""
+        node, call.node = call.node, None
+        if node is None:
+            return
+        node.forget_request(call.attempt_id)
+        queue = self._get_queue(call)
+        call.is_unresolved |= queue is self._writes
+        if call in queue.calls:
+            queue.record_attempt_end(call)
+        if call.is_stream:
+            node.send_message(
+                proto.Request(
+                    id=call.attempt_id, group_id=call.request.group_id, cancel_stream=proto.Empty()
+                )
+            )
+
+    def _retry_calls(self, calls: Iterable[Call]) -> None:
+        for call in calls:
+            self._end_attempt(call)
+            queue = self._get_queue(call)
+            self._established_streams.pop(call, None)
+            queue.calls[call] = None
+            queue.retry_call(call)
+
+    def _fail_calls(self, calls: list[Call], code: int, message: str) -> None:
+        for call in calls:
+            self.cancel_call(call)
+        for call in calls:
+            if call.is_unresolved:
+                call.handle_error(
+                    OutcomeUnknownError(f"the write may have been applied: {message}")
+                )
+            else:
+                call.handle_error(create_error(code, message))
+
+    # Client ids
+
+    def _start_registration(self, request: proto.Request) -> None:
+        """Sends a registration, or the unregistration that precedes one. Both may be repeated."""
+        self._registration = call = UnaryCall(request, math.inf, self.group_id)
+        self._urgent_calls.add_call(call)
+        call.future.add_done_callback(lambda _: self._finish_registration(call))
+
+    def _finish_registration(self, call: UnaryCall) -> None:
+        self._registration = None
+        self._schedule_send()
+        error = call.future.exception()
+        if call.group_id != self.group_id:
+            return
+        if error is None:
+            self._writes.client_id = call.future.result().write.client_id
+        elif isinstance(error, ViewstampError) and error.code != "CLIENT_EVICTED":
+            for write in list(self._writes.calls):
+                self.cancel_call(write)
+                write.handle_error(copy.copy(error))
+
+    def _discard_client_id(self, code: int, message: str) -> None:
+        uncertain_calls = self._writes.discard_client_id()
+        for call in self._writes.calls:
+            self._end_attempt(call)
+            call.is_unresolved = False
+        for call in uncertain_calls:
+            call.is_unresolved = True
+        self._fail_calls(uncertain_calls, code, message)
+
+    # Routes
+
+    def _offer_route(self, route: proto.Route) -> None:
+        is_current_group = route.group_id == self.group_id != 0
+        if not is_current_group:
+            if route.namespace != self.namespace or route.group_id <= max(
+                self.group_id, self._retired_group_id
+            ):
+                return
+            if self.group_id:
+                self._retire_group()
+            self._stop_resolver()
+            self.group_id = route.group_id
+            self._selector = MemberSelector(self.pool, route)
+        elif self._selector is not None:
+            self._selector.offer_route(route)
+        self._schedule_send()
+
+    def _retire_group(self) -> None:
+        message = self._describe_group_end()
+        self._stop_resolver()
+        self._retired_group_id, self.group_id = self.group_id, 0
+        self._selector = self._member = None
+        self._discard_client_id(proto.NAMESPACE_NOT_FOUND, message)
+        pinned_calls = [call for call in self._list_calls() if call.group_id]
+        self._fail_calls(pinned_calls, proto.NAMESPACE_NOT_FOUND, message)
+        self._retry_calls(call for call in self._list_calls() if call.node is not None)
+        for listener in list(self.group_end_listeners):
+            listener(message)
+
+    def _describe_group_end(self) -> str:
+        return f"namespace {self.namespace!r} was deleted or replaced"
+
+    def _poll_resolver(self, now: float) -> None:
+        if self._resolver is None:
+            members = self._selector.members if self._selector else []
+            nodes = list(dict.fromkeys(self.pool.endpoints + members))
+            nodes.sort(key=lambda node: not node.is_responsive(now))
+            request = proto.ResolveRequest(
+                namespace=self.namespace, retired_group_id=self._retired_group_id
+            )
+            self._resolver = Resolver(request, nodes, self._offer_route, self._on_resolve_failure)
+        self._resolver.poll(now)
+
+    def _stop_resolver(self) -> None:
+        if self._resolver is not None:
+            self._resolver.close()
+            self._resolver = None
+
+    def _on_resolve_failure(self, failure: proto.Failure) -> None:
+        # With a route, the members decide whether the group still exists.
+        if self._selector is None:
+            self._stop_resolver()
+            self._fail_calls(self._list_calls(), failure.code, failure.message)

@@ -1,0 +1,19 @@
+"""The clock of all deadlines."""
+
+import sys
+import time
+
+if sys.platform == "linux":
+
+    def get_time() -> float:
+        """Returns monotonic seconds that include the time for which the host was suspended."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+elif sys.platform == "darwin":
+
+    def get_time() -> float:
+        """Unlike time.monotonic(), this clock continues while macOS sleeps."""
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
+
+else:
+    get_time = time.monotonic

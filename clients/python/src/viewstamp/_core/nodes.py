@@ -1,0 +1,308 @@
+"""The client's connections to nodes: handshakes, request ids, pings and reconnection."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import random
+import re
+import ssl
+from collections.abc import Callable
+from typing import Protocol
+
+from google.protobuf.message import DecodeError
+
+from viewstamp import _proto as proto
+from viewstamp._core import clock
+from viewstamp._core.connection import Connection
+from viewstamp.errors import InvalidArgumentError, UnavailableError
+from viewstamp.tls import Tls, check_node_identity, load_context
+
+PROTOCOL_VERSION = 1
+FEATURE_LEVEL = 3
+
+_HANDSHAKE_TIMEOUT_SECONDS = 10
+_IDLE_PING_SECONDS = 1
+_PING_TIMEOUT_SECONDS = 3
+_UNUSED_TIMEOUT_SECONDS = 60
+_ADDRESS = re.compile(r"(?:([\w.-]+)|\[([\w:.%-]+)\]):([0-9]{1,5})", re.ASCII)
+
+logger = logging.getLogger("viewstamp")
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    match = _ADDRESS.fullmatch(address)
+    if match is None or not 1 <= int(match[3]) <= 65535:
+        raise InvalidArgumentError(
+            f"address {address!r} is not HOST:PORT with a port from 1 to 65535"
+        )
+    return match[1] or match[2], int(match[3])
+
+
+def check_process(owner_pid: int) -> None:
+    if os.getpid() != owner_pid:
+        raise UnavailableError(
+            f"the client belongs to the process with pid={owner_pid}; connect again after a fork"
+        )
+
+
+def compute_backoff(failure_count: int, first_seconds: float, max_seconds: float) -> float:
+    """Returns a jittered delay that doubles with each failure."""
+    return min(max_seconds, first_seconds * (1 << min(failure_count, 20))) * random.uniform(0.5, 1)
+
+
+class NodeListener(Protocol):
+    def on_node_changed(self, node: "Node") -> None:
+        """The node's connection has become ready, or has failed."""
+
+    def on_notice(self, response: proto.Response) -> None:
+        """A node has sent a response with id 0."""
+
+
+class NodePool:
+    """The nodes of one client by address, and the settings of their connections."""
+
+    def __init__(self, endpoints: list[str], tls: Tls | None, access_token: str) -> None:
+        self.access_token = access_token
+        self.cluster_id = 0
+        self.listeners: list[NodeListener] = []
+        self.pid = os.getpid()
+        self.is_closed = False
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._tls = tls
+        self._tls_context = load_context(tls) if tls else None
+        self._nodes: dict[str, Node] = {}
+        self.endpoints = [self.get_node(address) for address in endpoints]
+        random.shuffle(self.endpoints)
+
+    def get_node(self, address: str) -> "Node":
+        if address not in self._nodes:
+            self._nodes[address] = Node(self, address)
+        return self._nodes[address]
+
+    def is_inherited(self) -> bool:
+        """Returns True in a forked child of the process that created the client."""
+        return os.getpid() != self.pid
+
+    def check_usable(self) -> None:
+        check_process(self.pid)
+        if self.is_closed:
+            raise UnavailableError("the client is closed")
+        self._loop = self._loop or asyncio.get_running_loop()
+        if self._loop is not asyncio.get_running_loop():
+            raise RuntimeError("the client belongs to the event loop of its first call")
+
+    def reload_tls_context(self) -> ssl.SSLContext | None:
+        """Keeps the previous context while the files are invalid, as during their rotation."""
+        if self._tls is not None:
+            with contextlib.suppress(InvalidArgumentError):
+                self._tls_context = load_context(self._tls)
+        return self._tls_context
+
+    def close(self) -> None:
+        self.is_closed = True
+        for node in self._nodes.values():
+            node.close()
+
+
+class Node:
+    """One address, and the client's current connection to it.
+
+    When the connection fails, the handlers of its requests are dropped without a call. Their owners
+    learn of that as listeners of the pool.
+    """
+
+    def __init__(self, pool: NodePool, address: str) -> None:
+        self.address = address
+        self.is_ready = False
+        # Why the last connection ended; None while it works, and before the first has ended.
+        self.failure: proto.Failure | None = None
+        self.connect_start_time = 0.0
+        self._host, self._port = parse_address(address)
+        self._pool = pool
+        self._connection: Connection | None = None
+        self._task: asyncio.Task[None] | None = None
+        self._handlers: dict[int, Callable[[proto.Response], None]] = {}
+        self._last_request_id = 0
+        self._ping_time = 0.0
+        self._round_trip_seconds = 0.0
+        self._failure_count = 0
+        self._next_connect_time = 0.0
+
+    def is_connecting(self) -> bool:
+        return self._connection is not None and not self.is_ready
+
+    def connect(self, now: float) -> None:
+        """Starts to connect, unless the node has a connection or is in its backoff."""
+        if (
+            self._connection is None
+            and now >= self._next_connect_time
+            and not self._pool.is_inherited()
+        ):
+            self.connect_start_time = now
+            self._connection = Connection(self._on_open, self._on_frame, self._on_connection_lost)
+            self._task = asyncio.create_task(self._run_connection(self._connection))
+
+    def send_request(
+        self, request: proto.Request, handler: Callable[[proto.Response], None]
+    ) -> int:
+        """Returns the request's id. `handler` gets its responses until `forget_request`."""
+        self._last_request_id += 1
+        request.id = self._last_request_id
+        self._handlers[self._last_request_id] = handler
+        self.send_message(request)
+        return self._last_request_id
+
+    def send_message(self, request: proto.Request) -> None:
+        if self._connection is not None and self.is_ready:
+            self._connection.send_frame(request.SerializeToString())
+
+    def forget_request(self, request_id: int) -> None:
+        self._handlers.pop(request_id, None)
+
+    def get_late_seconds(self) -> float:
+        """Returns the time after which a response counts as late."""
+        return max(0.02, 3 * self._round_trip_seconds)
+
+    def ping_if_silent(self, now: float, silence_seconds: float) -> None:
+        connection = self._connection
+        if (
+            connection is not None
+            and self.is_ready
+            and self._ping_time <= connection.last_receive_time <= now - silence_seconds
+        ):
+            self._ping_time = now
+            request_id = self.send_request(
+                proto.Request(ping=proto.Empty()), lambda _: self._on_pong(request_id, now)
+            )
+
+    def get_ping_age(self, now: float) -> float:
+        """Returns the time since a ping after which no byte has arrived, or 0."""
+        if self._connection is None or self._ping_time <= self._connection.last_receive_time:
+            return 0
+        return now - self._ping_time
+
+    def is_responsive(self, now: float) -> bool:
+        return self.is_ready and self.get_ping_age(now) < self.get_late_seconds()
+
+    def close(self) -> None:
+        connection, self._connection = self._connection, None
+        self.is_ready = False
+        self._handlers.clear()
+        if self._task is not None:
+            self._task.cancel()
+        if connection is not None:
+            connection.flush_frames()
+            connection.abort()
+
+    def _on_pong(self, request_id: int, send_time: float) -> None:
+        self.forget_request(request_id)
+        # The limit keeps a pause of either process from hiding the node's next failure.
+        sample_seconds = min(clock.get_time() - send_time, self.get_late_seconds())
+        self._round_trip_seconds += (sample_seconds - self._round_trip_seconds) / 4
+
+    async def _run_connection(self, connection: Connection) -> None:
+        context = self._pool.reload_tls_context()
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+                await asyncio.get_running_loop().create_connection(
+                    lambda: connection, self._host, self._port, ssl=context
+                )
+        except TimeoutError:
+            self._fail(proto.UNAVAILABLE, f"no connection within {_HANDSHAKE_TIMEOUT_SECONDS} s")
+        except (OSError, UnicodeError) as error:
+            self._on_connection_lost(connection, error)
+        while self._connection is connection:
+            await asyncio.sleep(_IDLE_PING_SECONDS / 2)
+            self._check_liveness(clock.get_time())
+
+    def _on_open(self, connection: Connection, transport: asyncio.Transport) -> None:
+        if connection is not self._connection:
+            connection.abort()
+            return
+        if transport.get_extra_info("sslcontext") is not None:
+            try:
+                check_node_identity(transport.get_extra_info("peercert").get("subjectAltName", []))
+            except ssl.SSLError as error:
+                self._on_connection_lost(connection, error)
+                return
+        hello = proto.Hello(
+            protocol_version=PROTOCOL_VERSION,
+            cluster_id=self._pool.cluster_id,
+            access_token=self._pool.access_token,
+            feature_level=FEATURE_LEVEL,
+        )
+        connection.send_frame(hello.SerializeToString())
+
+    def _check_liveness(self, now: float) -> None:
+        if not self.is_ready:
+            if now - self.connect_start_time > _HANDSHAKE_TIMEOUT_SECONDS:
+                self._fail(proto.UNAVAILABLE, f"no handshake within {_HANDSHAKE_TIMEOUT_SECONDS} s")
+        elif self.get_ping_age(now) > _PING_TIMEOUT_SECONDS:
+            self._fail(proto.UNAVAILABLE, f"no response within {_PING_TIMEOUT_SECONDS} s")
+        elif self._handlers:
+            self.ping_if_silent(now, _IDLE_PING_SECONDS)
+        elif (
+            self._connection and now - self._connection.last_receive_time > _UNUSED_TIMEOUT_SECONDS
+        ):
+            self.close()
+
+    def _on_frame(self, frame: bytes) -> None:
+        try:
+            if not self.is_ready:
+                self._complete_handshake(proto.HelloReply.FromString(frame))
+                return
+            response = proto.Response.FromString(frame)
+        except DecodeError as error:
+            self._fail(proto.UNAVAILABLE, f"invalid frame: {error}")
+            return
+        self._failure_count = 0
+        handler = self._handlers.get(response.id)
+        if handler is not None:
+            handler(response)
+        elif response.id == 0:
+            for listener in list(self._pool.listeners):
+                listener.on_notice(response)
+
+    def _complete_handshake(self, reply: proto.HelloReply) -> None:
+        pool = self._pool
+        if reply.HasField("failure"):
+            self._fail(reply.failure.code, reply.failure.message)
+        elif reply.protocol_version != PROTOCOL_VERSION:
+            self._fail(proto.HANDSHAKE_MISMATCH, f"protocol_version={reply.protocol_version}")
+        elif pool.cluster_id and reply.cluster_id not in (0, pool.cluster_id):
+            self._fail(
+                proto.HANDSHAKE_MISMATCH,
+                f"cluster_id={reply.cluster_id:016x}, expected {pool.cluster_id:016x}",
+            )
+        else:
+            pool.cluster_id = pool.cluster_id or reply.cluster_id
+            self.is_ready = True
+            self.failure = None
+            self._notify_listeners()
+
+    def _on_connection_lost(self, connection: Connection, error: Exception | None) -> None:
+        if connection is not self._connection:
+            return
+        if isinstance(error, ssl.SSLError) and not self.is_ready:
+            self._fail(proto.UNAUTHENTICATED, f"TLS or a certificate was rejected: {error}")
+        elif self.is_ready or not isinstance(error, ConnectionResetError | None):
+            self._fail(proto.UNAVAILABLE, str(error or "the connection was closed"))
+        else:
+            self._fail(
+                proto.UNAVAILABLE,
+                "the connection was closed during the handshake; "
+                "check that both ends use TLS, or neither",
+            )
+
+    def _fail(self, code: proto.FailureCode, message: str) -> None:
+        logger.debug("connection to %s failed: %s", self.address, message)
+        self.close()
+        self.failure = proto.Failure(code=code, message=f"node {self.address}: {message}")
+        self._next_connect_time = clock.get_time() + compute_backoff(self._failure_count, 0.05, 2)
+        self._failure_count += 1
+        self._notify_listeners()
+
+    def _notify_listeners(self) -> None:
+        for listener in list(self._pool.listeners):
+            listener.on_node_changed(self)

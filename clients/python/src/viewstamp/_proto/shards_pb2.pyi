@@ -1,0 +1,270 @@
+from viewstamp._proto import sessions_pb2 as _sessions_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class ShardReleaseReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    SHARD_RELEASE_REASON_UNSPECIFIED: _ClassVar[ShardReleaseReason]
+    SHARD_RELEASE_REASON_HANDOFF: _ClassVar[ShardReleaseReason]
+    SHARD_RELEASE_REASON_REPLACED: _ClassVar[ShardReleaseReason]
+    SHARD_RELEASE_REASON_REMOVED: _ClassVar[ShardReleaseReason]
+    SHARD_RELEASE_REASON_LEAVING: _ClassVar[ShardReleaseReason]
+
+class ShardResignReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    SHARD_RESIGN_REASON_UNSPECIFIED: _ClassVar[ShardResignReason]
+    SHARD_RESIGN_REASON_DEADLINE_PASSED: _ClassVar[ShardResignReason]
+    SHARD_RESIGN_REASON_ACQUIRE_FAILED: _ClassVar[ShardResignReason]
+    SHARD_RESIGN_REASON_RELEASE_TIMED_OUT: _ClassVar[ShardResignReason]
+    SHARD_RESIGN_REASON_DECLINED: _ClassVar[ShardResignReason]
+SHARD_RELEASE_REASON_UNSPECIFIED: ShardReleaseReason
+SHARD_RELEASE_REASON_HANDOFF: ShardReleaseReason
+SHARD_RELEASE_REASON_REPLACED: ShardReleaseReason
+SHARD_RELEASE_REASON_REMOVED: ShardReleaseReason
+SHARD_RELEASE_REASON_LEAVING: ShardReleaseReason
+SHARD_RESIGN_REASON_UNSPECIFIED: ShardResignReason
+SHARD_RESIGN_REASON_DEADLINE_PASSED: ShardResignReason
+SHARD_RESIGN_REASON_ACQUIRE_FAILED: ShardResignReason
+SHARD_RESIGN_REASON_RELEASE_TIMED_OUT: ShardResignReason
+SHARD_RESIGN_REASON_DECLINED: ShardResignReason
+
+class JoinShardSetRequest(_message.Message):
+    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere")
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    INSTANCE_ID_FIELD_NUMBER: _ClassVar[int]
+    INCARNATION_FIELD_NUMBER: _ClassVar[int]
+    REJOIN_TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    WEIGHT_FIELD_NUMBER: _ClassVar[int]
+    MAX_SHARDS_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_RESIZE_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    START_MICROS_FIELD_NUMBER: _ClassVar[int]
+    STARTED_ELSEWHERE_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    shard_count: int
+    session: _sessions_pb2.SessionRef
+    value: bytes
+    instance_id: str
+    incarnation: int
+    rejoin_timeout_millis: int
+    weight: int
+    max_shards: int
+    accepts_resize: bool
+    release_timeout_millis: int
+    start_micros: int
+    started_elsewhere: bool
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ...) -> None: ...
+
+class ShardMembershipInfo(_message.Message):
+    __slots__ = ("member_id", "incarnation", "start_micros")
+    MEMBER_ID_FIELD_NUMBER: _ClassVar[int]
+    INCARNATION_FIELD_NUMBER: _ClassVar[int]
+    START_MICROS_FIELD_NUMBER: _ClassVar[int]
+    member_id: int
+    incarnation: int
+    start_micros: int
+    def __init__(self, member_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., start_micros: _Optional[int] = ...) -> None: ...
+
+class LeaveShardSetRequest(_message.Message):
+    __slots__ = ("shard_set", "session")
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    session: _sessions_pb2.SessionRef
+    def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ...) -> None: ...
+
+class ClearStuckMemberRequest(_message.Message):
+    __slots__ = ("shard_set", "session")
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    session: _sessions_pb2.SessionRef
+    def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ...) -> None: ...
+
+class ManageShardSetRequest(_message.Message):
+    __slots__ = ("shard_set", "resize", "move", "unpin", "drain", "resume", "evict")
+    class Move(_message.Message):
+        __slots__ = ("shard", "worker", "pin")
+        SHARD_FIELD_NUMBER: _ClassVar[int]
+        WORKER_FIELD_NUMBER: _ClassVar[int]
+        PIN_FIELD_NUMBER: _ClassVar[int]
+        shard: int
+        worker: str
+        pin: bool
+        def __init__(self, shard: _Optional[int] = ..., worker: _Optional[str] = ..., pin: bool = ...) -> None: ...
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    RESIZE_FIELD_NUMBER: _ClassVar[int]
+    MOVE_FIELD_NUMBER: _ClassVar[int]
+    UNPIN_FIELD_NUMBER: _ClassVar[int]
+    DRAIN_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    EVICT_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    resize: int
+    move: ManageShardSetRequest.Move
+    unpin: int
+    drain: str
+    resume: str
+    evict: str
+    def __init__(self, shard_set: _Optional[str] = ..., resize: _Optional[int] = ..., move: _Optional[_Union[ManageShardSetRequest.Move, _Mapping]] = ..., unpin: _Optional[int] = ..., drain: _Optional[str] = ..., resume: _Optional[str] = ..., evict: _Optional[str] = ...) -> None: ...
+
+class GetShardSetRequest(_message.Message):
+    __slots__ = ("shard_set",)
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    def __init__(self, shard_set: _Optional[str] = ...) -> None: ...
+
+class ShardSetInfo(_message.Message):
+    __slots__ = ("revision", "members", "shards", "shard_count", "absent_workers")
+    class Member(_message.Message):
+        __slots__ = ("session_id", "value", "instance_id", "state", "weight", "max_shards", "rejoin_timeout_millis", "owned_shard_count", "assigned_shard_count", "failure_count", "accepted_shard_count", "drained")
+        class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+            __slots__ = ()
+            ACTIVE: _ClassVar[ShardSetInfo.Member.State]
+            DRAINED: _ClassVar[ShardSetInfo.Member.State]
+            BACKING_OFF: _ClassVar[ShardSetInfo.Member.State]
+            STUCK: _ClassVar[ShardSetInfo.Member.State]
+            LEAVING: _ClassVar[ShardSetInfo.Member.State]
+            REPLACED: _ClassVar[ShardSetInfo.Member.State]
+            ABSENT: _ClassVar[ShardSetInfo.Member.State]
+        ACTIVE: ShardSetInfo.Member.State
+        DRAINED: ShardSetInfo.Member.State
+        BACKING_OFF: ShardSetInfo.Member.State
+        STUCK: ShardSetInfo.Member.State
+        LEAVING: ShardSetInfo.Member.State
+        REPLACED: ShardSetInfo.Member.State
+        ABSENT: ShardSetInfo.Member.State
+        SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        INSTANCE_ID_FIELD_NUMBER: _ClassVar[int]
+        STATE_FIELD_NUMBER: _ClassVar[int]
+        WEIGHT_FIELD_NUMBER: _ClassVar[int]
+        MAX_SHARDS_FIELD_NUMBER: _ClassVar[int]
+        REJOIN_TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        OWNED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+        ASSIGNED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+        FAILURE_COUNT_FIELD_NUMBER: _ClassVar[int]
+        ACCEPTED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+        DRAINED_FIELD_NUMBER: _ClassVar[int]
+        session_id: int
+        value: bytes
+        instance_id: str
+        state: ShardSetInfo.Member.State
+        weight: int
+        max_shards: int
+        rejoin_timeout_millis: int
+        owned_shard_count: int
+        assigned_shard_count: int
+        failure_count: int
+        accepted_shard_count: int
+        drained: bool
+        def __init__(self, session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., state: _Optional[_Union[ShardSetInfo.Member.State, str]] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., owned_shard_count: _Optional[int] = ..., assigned_shard_count: _Optional[int] = ..., failure_count: _Optional[int] = ..., accepted_shard_count: _Optional[int] = ..., drained: bool = ...) -> None: ...
+    class Shard(_message.Message):
+        __slots__ = ("session_id", "token", "release_requested", "state", "assigned_worker_index", "pinned_worker_index")
+        class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+            __slots__ = ()
+            UNSPECIFIED: _ClassVar[ShardSetInfo.Shard.State]
+            OWNED: _ClassVar[ShardSetInfo.Shard.State]
+            RELEASING: _ClassVar[ShardSetInfo.Shard.State]
+            STUCK: _ClassVar[ShardSetInfo.Shard.State]
+            UNASSIGNED: _ClassVar[ShardSetInfo.Shard.State]
+            RESERVED: _ClassVar[ShardSetInfo.Shard.State]
+            WAITING: _ClassVar[ShardSetInfo.Shard.State]
+        UNSPECIFIED: ShardSetInfo.Shard.State
+        OWNED: ShardSetInfo.Shard.State
+        RELEASING: ShardSetInfo.Shard.State
+        STUCK: ShardSetInfo.Shard.State
+        UNASSIGNED: ShardSetInfo.Shard.State
+        RESERVED: ShardSetInfo.Shard.State
+        WAITING: ShardSetInfo.Shard.State
+        SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+        TOKEN_FIELD_NUMBER: _ClassVar[int]
+        RELEASE_REQUESTED_FIELD_NUMBER: _ClassVar[int]
+        STATE_FIELD_NUMBER: _ClassVar[int]
+        ASSIGNED_WORKER_INDEX_FIELD_NUMBER: _ClassVar[int]
+        PINNED_WORKER_INDEX_FIELD_NUMBER: _ClassVar[int]
+        session_id: int
+        token: int
+        release_requested: bool
+        state: ShardSetInfo.Shard.State
+        assigned_worker_index: int
+        pinned_worker_index: int
+        def __init__(self, session_id: _Optional[int] = ..., token: _Optional[int] = ..., release_requested: bool = ..., state: _Optional[_Union[ShardSetInfo.Shard.State, str]] = ..., assigned_worker_index: _Optional[int] = ..., pinned_worker_index: _Optional[int] = ...) -> None: ...
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_WORKERS_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    members: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Member]
+    shards: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Shard]
+    shard_count: int
+    absent_workers: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Member]
+    def __init__(self, revision: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardSetInfo.Shard, _Mapping]]] = ..., shard_count: _Optional[int] = ..., absent_workers: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ...) -> None: ...
+
+class ShardSetSummary(_message.Message):
+    __slots__ = ("shard_set", "shard_count", "member_count", "unowned_shard_count", "reserved_shard_count", "releasing_shard_count", "stuck_shard_count", "stuck_member_count")
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNOWNED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    RESERVED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    RELEASING_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STUCK_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STUCK_MEMBER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    shard_count: int
+    member_count: int
+    unowned_shard_count: int
+    reserved_shard_count: int
+    releasing_shard_count: int
+    stuck_shard_count: int
+    stuck_member_count: int
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., member_count: _Optional[int] = ..., unowned_shard_count: _Optional[int] = ..., reserved_shard_count: _Optional[int] = ..., releasing_shard_count: _Optional[int] = ..., stuck_shard_count: _Optional[int] = ..., stuck_member_count: _Optional[int] = ...) -> None: ...
+
+class ListShardSetsResponse(_message.Message):
+    __slots__ = ("revision", "shard_sets")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_SETS_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    shard_sets: _containers.RepeatedCompositeFieldContainer[ShardSetSummary]
+    def __init__(self, revision: _Optional[int] = ..., shard_sets: _Optional[_Iterable[_Union[ShardSetSummary, _Mapping]]] = ...) -> None: ...
+
+class ObserveShardSetRequest(_message.Message):
+    __slots__ = ("shard_set",)
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    def __init__(self, shard_set: _Optional[str] = ...) -> None: ...
+
+class ShardOwnersUpdate(_message.Message):
+    __slots__ = ("revision", "shard_count", "owners", "more")
+    class Owner(_message.Message):
+        __slots__ = ("shard", "token", "session_id", "value", "instance_id")
+        SHARD_FIELD_NUMBER: _ClassVar[int]
+        TOKEN_FIELD_NUMBER: _ClassVar[int]
+        SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        INSTANCE_ID_FIELD_NUMBER: _ClassVar[int]
+        shard: int
+        token: int
+        session_id: int
+        value: bytes
+        instance_id: str
+        def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ...) -> None: ...
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    OWNERS_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    shard_count: int
+    owners: _containers.RepeatedCompositeFieldContainer[ShardOwnersUpdate.Owner]
+    more: bool
+    def __init__(self, revision: _Optional[int] = ..., shard_count: _Optional[int] = ..., owners: _Optional[_Iterable[_Union[ShardOwnersUpdate.Owner, _Mapping]]] = ..., more: bool = ...) -> None: ...

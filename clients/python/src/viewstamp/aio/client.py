@@ -1,0 +1,108 @@
+"""The entry point of the asyncio client."""
+
+import asyncio
+import os
+from collections.abc import Sequence
+from typing import Self
+
+from viewstamp._core.arguments import check_name, check_seconds
+from viewstamp._core.channel import Channel
+from viewstamp._core.nodes import NodePool
+from viewstamp.aio._holders import ShardRegistry
+from viewstamp.aio._lease import is_in_shard_callback
+from viewstamp.aio.namespace import Namespace
+from viewstamp.aio.session import Session
+from viewstamp.errors import InvalidArgumentError
+from viewstamp.tls import Tls
+
+DEFAULT_ENDPOINT = "127.0.0.1:7401"
+
+
+class Client:
+    """The connections to one cluster. Create it with `connect`, once per process."""
+
+    def __init__(self, pool: NodePool, timeout: float) -> None:
+        self._pool = pool
+        self._timeout = timeout
+        self._channels: dict[str, Channel] = {}
+        self._sessions: set[Session] = set()
+        self._registry = ShardRegistry()
+        self._close_task: asyncio.Task[None] | None = None
+
+    def get_namespace(self, name: str) -> Namespace:
+        """Returns a handle without contacting the cluster."""
+        if check_name("namespace", name) not in self._channels:
+            self._channels[name] = Channel(self._pool, name)
+        return Namespace(self._channels[name], self._sessions, self._registry, self._timeout)
+
+    async def close(self) -> None:
+        """Closes all sessions, which releases their shards, and then fails the pending calls."""
+        if not self._pool.is_inherited():
+            task = self._start_close()
+            if not is_in_shard_callback():
+                await asyncio.shield(task)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _start_close(self) -> asyncio.Task[None]:
+        self._close_task = self._close_task or asyncio.create_task(self._run_close())
+        return self._close_task
+
+    async def _run_close(self) -> None:
+        while self._sessions:
+            await asyncio.wait([session._start_close() for session in list(self._sessions)])
+        for channel in self._channels.values():
+            channel.close()
+        self._pool.close()
+
+
+def connect(
+    endpoints: str | Sequence[str] | None = None,
+    *,
+    tls: Tls | None = None,
+    access_token: str | None = None,
+    timeout: float = 10,
+) -> Client:
+    """Returns a client, which connects at its first call.
+
+    `endpoints` are HOST:PORT addresses, as a list or separated by commas. Without them, the client
+    takes the endpoints and any missing credentials from the variables of the `viewstamp` command.
+    `timeout` limits each operation with all its retries, in seconds.
+    """
+    if endpoints is None:
+        endpoints = os.environ.get("VIEWSTAMP_ENDPOINTS") or DEFAULT_ENDPOINT
+        tls = tls or _read_tls_variables()
+        access_token = access_token or _read_token_variables()
+    if isinstance(endpoints, str):
+        endpoints = endpoints.split(",")
+    addresses = [check_name("endpoint", endpoint).strip() for endpoint in endpoints]
+    if not addresses:
+        raise InvalidArgumentError("endpoints is empty")
+    if access_token and tls is None:
+        raise InvalidArgumentError("access_token needs tls, because it would be sent in plain text")
+    pool = NodePool(list(dict.fromkeys(addresses)), tls, access_token or "")
+    return Client(pool, check_seconds("timeout", timeout))
+
+
+def _read_tls_variables() -> Tls | None:
+    ca_file, certificate_file, key_file = (
+        os.environ.get(f"VIEWSTAMP_TLS_{name}") or None for name in ("CA", "CERTIFICATE", "KEY")
+    )
+    if ca_file is None and (certificate_file or key_file):
+        raise InvalidArgumentError("a client certificate needs the variable VIEWSTAMP_TLS_CA")
+    return None if ca_file is None else Tls(ca_file, certificate_file, key_file)
+
+
+def _read_token_variables() -> str | None:
+    token_file = os.environ.get("VIEWSTAMP_ACCESS_TOKEN_FILE")
+    if not token_file:
+        return os.environ.get("VIEWSTAMP_ACCESS_TOKEN")
+    try:
+        with open(token_file, encoding="utf-8-sig") as file:
+            return file.read().strip()
+    except OSError as error:
+        raise InvalidArgumentError(f"cannot read VIEWSTAMP_ACCESS_TOKEN_FILE: {error}") from None

@@ -1,0 +1,292 @@
+"""One session's membership in a shard set, from the join to the confirmed leave."""
+
+import asyncio
+from functools import partial
+from itertools import islice
+from typing import Self
+
+from viewstamp import _proto as proto
+from viewstamp.aio._holders import ProcessIdentity, ShardHolder, ShardRegistry, run_callback
+from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
+from viewstamp.aio.leadership import Leadership
+from viewstamp.errors import InvalidArgumentError, NotAppliedError, OutcomeUnknownError
+from viewstamp.grants import FencingToken, LossReason
+from viewstamp.shards import ShardListener, ShardOptions
+
+# Thousands of grants in one iteration of the event loop would delay the renewals.
+_GRANTS_PER_ITERATION = 64
+
+
+class ShardMembership:
+    """A worker in a shard set. The methods that are not coroutines are callable from any thread."""
+
+    def __init__(
+        self,
+        lease: Lease,
+        request: proto.JoinShardSetRequest,
+        listener: ShardListener,
+        options: ShardOptions,
+        registry: ShardRegistry,
+        timeout: float,
+        predecessor: "ShardMembership | None",
+    ) -> None:
+        if not isinstance(listener, ShardListener):
+            raise InvalidArgumentError(f"listener={listener!r} is not a ShardListener")
+        self._lease = lease
+        self._request = request
+        self._listener = listener
+        self._options = options
+        self._registry = registry
+        self._timeout = timeout
+        self._predecessor = predecessor
+        self._holders: dict[int, ShardHolder] = {}
+        # Each is done when the work on a lost grant has stopped, or its release has timed out.
+        self._stop_tasks: set[asyncio.Task[proto.ShardResignReason]] = set()
+        # Grants that wait for the join's result, for a renewal or for their turn.
+        self._undelivered: dict[int, proto.Grant] = {}
+        self._is_delivery_scheduled = False
+        self._decline_timer: asyncio.TimerHandle | None = None
+        # Each token is acted on once, so that a repeated report cannot revive a released shard.
+        self._highest_tokens: dict[int, int] = {}
+        # Tokens up to this revision belong to earlier memberships of the session.
+        self._token_floor = 0
+        # 0 before the join's result, and again once the leave is sent.
+        self._member_id = 0
+        self._replaced_member_ids: set[int] = set()
+        self._is_replaced = False
+        self._overdue_count = 0
+        self._join_error: NotAppliedError | None = None
+        self._joined = asyncio.Event()
+        self._leave_requested = asyncio.Event()
+        self._left = asyncio.Event()
+        self._start_leaving_task: asyncio.Task[int] | None = None
+        lease.loss_listeners[self._on_loss] = None
+        lease.recovery_listeners.add(self._schedule_delivery)
+        lease.start_task(self._run())
+
+    def get_ownership(self, shard: int) -> Leadership | None:
+        """Returns the grant of `shard` if it is valid now."""
+        holder = self._holders.get(shard)
+        is_owner = holder is not None and holder.is_started and holder.ownership.is_leader()
+        return holder.ownership if holder is not None and is_owner else None
+
+    def is_owner(self, shard: int) -> bool:
+        return self.get_ownership(shard) is not None
+
+    def get_owned_shards(self) -> list[int]:
+        return [shard for shard in sorted(self._holders.copy()) if self.is_owner(shard)]
+
+    def is_replaced(self) -> bool:
+        return self._is_replaced
+
+    async def leave(self) -> None:
+        """Releases all shards, each of which moves when its callback returns, and leaves the set.
+
+        The timeout starts after the callbacks. After OutcomeUnknownError the leave continues.
+        """
+        if self._lease.channel.pool.is_inherited():
+            return
+        self._start_leave(LossReason.RESIGNED)
+        if not is_in_shard_callback():
+            await self._wait_until_stopped()
+            if not await wait_for_event(self._left, self._timeout):
+                raise self._create_timeout_error("leave")
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.leave()
+
+    # Joining and leaving
+
+    async def _wait_until_joined(self) -> None:
+        try:
+            if not await wait_for_event(self._joined, self._timeout):
+                raise self._create_timeout_error("join")
+        except BaseException:
+            self._start_leave(LossReason.RESIGNED)
+            raise
+        if self._join_error is not None:
+            raise self._join_error
+
+    async def _wait_until_stopped(self) -> None:
+        if self._predecessor is not None:
+            await self._predecessor._wait_until_stopped()
+        while self._stop_tasks:
+            await asyncio.wait(self._stop_tasks)
+
+    def _create_timeout_error(self, action: str) -> OutcomeUnknownError:
+        return OutcomeUnknownError(
+            f"the {action} of shard set {self._request.shard_set!r} is unconfirmed after "
+            f"{self._timeout} s: {self._lease.channel.describe_problem()}"
+        )
+
+    async def _run(self) -> None:
+        lease = self._lease
+        if self._predecessor is not None:
+            await self._predecessor._left.wait()
+            self._token_floor, self._predecessor = self._predecessor._token_floor, None
+        try:
+            await self._join_set()
+        except NotAppliedError as error:
+            self._join_error = error
+        self._joined.set()
+        if self._member_id:
+            await self._leave_requested.wait()
+            await self._wait_until_stopped()
+            # A repeated start of the leave must not follow it, where it could end a later join.
+            if self._start_leaving_task is not None:
+                await self._start_leaving_task
+            self._member_id = 0
+            command = proto.Command(leave_shard_set=self._create_leave_request())
+            self._token_floor = await lease.release_grants(command)
+        self._leave_requested.set()
+        self._left.set()
+        del lease.loss_listeners[self._on_loss]
+        lease.recovery_listeners.discard(self._schedule_delivery)
+        if self._is_replaced:
+            await run_callback("on_replaced", self._listener.on_replaced)
+
+    async def _join_set(self) -> None:
+        self._lease.check_open()
+        if self._leave_requested.is_set():
+            return
+        if self._request.instance_id:
+            info = await self._get_identity().execute_join(self._lease, self._request)
+        else:
+            command = proto.Command(join_shard_set=self._request)
+            info = (await self._lease.execute_command(command)).membership
+        self._member_id = 0 if info is None else info.member_id
+        if info is None or info.member_id in self._replaced_member_ids:
+            self._record_replacement()
+        self._schedule_delivery()
+
+    def _get_identity(self) -> ProcessIdentity:
+        return self._registry.identities.setdefault(self._request.instance_id, ProcessIdentity())
+
+    def _create_leave_request(self) -> proto.LeaveShardSetRequest:
+        return proto.LeaveShardSetRequest(
+            shard_set=self._request.shard_set, session=self._lease.reference
+        )
+
+    def _start_leave(self, reason: LossReason) -> None:
+        if not self._leave_requested.is_set() and self._holders and not self._is_replaced:
+            # This precedes the resignations, so that no shard returns to this member.
+            command = proto.Command(start_leaving_shard_set=self._create_leave_request())
+            self._start_leaving_task = self._lease.start_task(self._lease.release_grants(command))
+        self._leave_requested.set()
+        for holder in list(self._holders.values()):
+            holder.ownership._lose(reason)
+
+    def _on_loss(self, reason: LossReason) -> None:
+        if self._lease.stop_reason is not None:
+            self._start_leave(reason)
+
+    def _on_replaced(self, member_id: int) -> None:
+        # The report may precede the join's result, or concern an earlier membership.
+        self._replaced_member_ids.add(member_id)
+        if member_id == self._member_id and not self._leave_requested.is_set():
+            self._record_replacement()
+
+    def _record_replacement(self) -> None:
+        self._is_replaced = self._get_identity().is_replaced = True
+        self._start_leave(LossReason.RELEASE_REQUESTED)
+
+    # Grants
+
+    def _on_grant(self, shard: int, grant: proto.Grant) -> None:
+        holder = self._holders.get(shard)
+        if holder is not None and grant.token > holder.ownership.token:
+            holder.ownership._lose(LossReason.DEADLINE_PASSED)
+        elif (
+            holder is not None and grant.token == holder.ownership.token and grant.release_requested
+        ):
+            holder.ownership._lose(LossReason.RELEASE_REQUESTED)
+        highest_token = self._highest_tokens.get(shard, 0)
+        if grant.token > highest_token or (
+            grant.token == highest_token and shard in self._undelivered
+        ):
+            self._highest_tokens[shard] = grant.token
+            self._undelivered[shard] = grant
+            self._schedule_delivery()
+
+    def _schedule_delivery(self) -> None:
+        if not self._is_delivery_scheduled:
+            self._is_delivery_scheduled = True
+            asyncio.get_running_loop().call_soon(self._deliver_grants)
+
+    def _deliver_grants(self) -> None:
+        self._is_delivery_scheduled = False
+        if not self._member_id or not self._undelivered:
+            return
+        if self._lease.find_loss_reason() is LossReason.DEADLINE_PASSED:
+            self._decline_timer = self._decline_timer or asyncio.get_running_loop().call_later(
+                self._lease.ttl, self._decline_undelivered_grants
+            )
+            return
+        if self._decline_timer is not None:
+            self._decline_timer.cancel()
+            self._decline_timer = None
+        for shard, grant in list(islice(self._undelivered.items(), _GRANTS_PER_ITERATION)):
+            if grant.token <= self._token_floor:
+                del self._undelivered[shard]
+            elif grant.release_requested or self._leave_requested.is_set():
+                self._decline_grant(shard, proto.SHARD_RESIGN_REASON_UNSPECIFIED)
+            else:
+                del self._undelivered[shard]
+                self._start_holder(shard, FencingToken(grant.election, grant.token))
+        self._schedule_delivery()
+
+    def _decline_undelivered_grants(self) -> None:
+        """Renewals that are acknowledged too late to lead with still keep the grants alive."""
+        self._decline_timer = None
+        for shard in list(self._undelivered):
+            self._decline_grant(shard, proto.SHARD_RESIGN_REASON_ACQUIRE_FAILED)
+
+    def _decline_grant(self, shard: int, reason: proto.ShardResignReason) -> None:
+        grant = self._undelivered.pop(shard)
+        self._lease.start_task(
+            self._resign_shard(FencingToken(grant.election, grant.token), reason)
+        )
+
+    def _start_holder(self, shard: int, token: FencingToken) -> None:
+        holders = self._registry.holders
+        key = (self._lease.channel.namespace, token.election, self._request.value)
+        ownership = Leadership(self._lease, token, self._timeout)
+        holder = ShardHolder(
+            self._lease, shard, ownership, self._listener, self._options, holders.get(key)
+        )
+        self._holders[shard] = holders[key] = holder
+        holder.finished.add_done_callback(lambda _: holders.get(key) is holder and holders.pop(key))
+        ownership.on_lost(partial(self._on_ownership_lost, holder))
+
+    def _on_ownership_lost(self, holder: ShardHolder, reason: LossReason) -> None:
+        del self._holders[holder.shard]
+        stop_task = self._lease.start_task(holder.stop_work(reason))
+        self._stop_tasks.add(stop_task)
+        stop_task.add_done_callback(self._stop_tasks.discard)
+        self._lease.start_task(self._release_grant(holder, stop_task))
+
+    async def _release_grant(
+        self, holder: ShardHolder, stop_task: asyncio.Task[proto.ShardResignReason]
+    ) -> None:
+        reason = await stop_task
+        is_overdue = reason == proto.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT
+        self._overdue_count += is_overdue
+        await self._resign_shard(holder.ownership.fencing_token, reason)
+        holder.ownership._released.set()
+        if is_overdue:
+            await asyncio.wait([holder.finished])
+            self._overdue_count -= 1
+            if not self._overdue_count and not self._leave_requested.is_set():
+                request = proto.ClearStuckMemberRequest(
+                    shard_set=self._request.shard_set, session=self._lease.reference
+                )
+                await self._lease.release_grants(proto.Command(clear_stuck_member=request))
+
+    async def _resign_shard(self, token: FencingToken, reason: proto.ShardResignReason) -> None:
+        request = proto.ResignRequest(
+            election=token.election, session=self._lease.reference, token=token.token, reason=reason
+        )
+        await self._lease.release_grants(proto.Command(resign=request))

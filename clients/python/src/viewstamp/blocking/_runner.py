@@ -1,0 +1,106 @@
+"""The thread that runs a blocking client's event loop."""
+
+import asyncio
+import concurrent.futures
+import os
+import threading
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from viewstamp._core.nodes import check_process
+from viewstamp.blocking._callbacks import CallbackPool
+from viewstamp.errors import UnavailableError
+
+T = TypeVar("T")
+
+
+class LoopRunner:
+    """Renewals run on this thread, so they continue while the application's threads block."""
+
+    def __init__(self) -> None:
+        self.callbacks = CallbackPool()
+        self._pid = os.getpid()
+        self._loop = asyncio.new_event_loop()
+        self._lock = threading.Lock()
+        self._is_stopped = False
+        self._stop_requested = asyncio.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="viewstamp", daemon=True)
+        self._thread.start()
+
+    def is_running(self) -> bool:
+        """Returns False after `stop`, and in a forked child, which does not have the thread."""
+        return not self._is_stopped and os.getpid() == self._pid
+
+    def run(
+        self,
+        function: Callable[[], Awaitable[T]],
+        discard: Callable[[T], Awaitable[object] | None] | None = None,
+    ) -> T:
+        """Runs a coroutine function on the loop, and returns its result.
+
+        If the wait is interrupted, as by KeyboardInterrupt, the coroutine is cancelled. `discard`
+        then gets a result that it has already produced.
+        """
+        check_process(self._pid)
+        future: concurrent.futures.Future[T] = concurrent.futures.Future()
+        tasks: list[asyncio.Task[None]] = []
+
+        async def run_function() -> None:
+            try:
+                future.set_result(await function())
+            except asyncio.CancelledError:
+                future.set_exception(UnavailableError("the client is closed"))
+            except Exception as error:
+                future.set_exception(error)
+
+        async def abandon_call() -> None:
+            if not future.done():
+                for task in tasks:
+                    task.cancel()
+            elif discard is not None and future.exception() is None:
+                pending = discard(future.result())
+                if pending is not None:
+                    await pending
+
+        try:
+            if not self._submit(lambda: tasks.append(self._loop.create_task(run_function()))):
+                raise UnavailableError("the client is closed")
+            # Unlike `result`, this raises only if the wait itself is interrupted.
+            future.exception()
+        except BaseException:
+            self._submit(lambda: self._loop.create_task(abandon_call()))
+            raise
+        return future.result()
+
+    def call(self, function: Callable[[], T]) -> T:
+        """Runs a function that does not block on the loop, and returns its result."""
+
+        async def call_function() -> T:
+            return function()
+
+        return self.run(call_function)
+
+    def run_unless_stopped(self, function: Callable[[], Awaitable[object]]) -> None:
+        """For closes, which the client's own close includes, and which a forked child must skip."""
+        try:
+            self.run(function)
+        except UnavailableError:
+            if self.is_running():
+                raise
+
+    def stop(self) -> None:
+        """Refuses further calls, and cancels those that still wait. Callable from any thread."""
+        with self._lock:
+            if not self._is_stopped:
+                self._is_stopped = True
+                self._loop.call_soon_threadsafe(self._stop_requested.set)
+
+    def _submit(self, callback: Callable[[], object]) -> bool:
+        with self._lock:
+            if not self._is_stopped:
+                self._loop.call_soon_threadsafe(callback)
+            return not self._is_stopped
+
+    def _run_loop(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._stop_requested.wait())

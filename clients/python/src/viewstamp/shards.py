@@ -1,0 +1,84 @@
+"""The options, callbacks and owner tables of shard sets, for both forms of the client."""
+
+import abc
+from collections.abc import Awaitable, Mapping
+from dataclasses import dataclass
+
+from viewstamp._core.arguments import check_integer, check_name, check_seconds
+from viewstamp.errors import InvalidArgumentError
+from viewstamp.grants import LossReason
+
+MAX_SHARD_COUNT = 65_536
+_MAX_WEIGHT = 10_000
+
+
+@dataclass(frozen=True, kw_only=True)
+class ShardOptions:
+    """How a worker joins a shard set. Times are in seconds."""
+
+    instance_id: str = ""
+    """Stable across restarts. A new process with this id takes over its predecessor's shards."""
+    rejoin_timeout: float = 0
+    """How long the shards stay reserved after the worker has left or failed."""
+    weight: int = 1
+    max_shards: int | None = None
+    release_timeout: float = 30
+    forced_release: bool = True
+    """Whether a shard moves at the release timeout, although its callback still runs."""
+    resize_accepted: bool = True
+    """Whether the worker takes indexes beyond the count with which it has joined."""
+
+    def __post_init__(self) -> None:
+        check_name("instance_id", self.instance_id)
+        check_integer("weight", self.weight, 1, _MAX_WEIGHT)
+        check_seconds("release_timeout", self.release_timeout)
+        if self.max_shards is not None:
+            check_integer("max_shards", self.max_shards, 1, MAX_SHARD_COUNT)
+        if self.rejoin_timeout != 0:
+            check_seconds("rejoin_timeout", self.rejoin_timeout)
+            if not self.instance_id:
+                raise InvalidArgumentError(
+                    f"rejoin_timeout={self.rejoin_timeout} needs an instance_id"
+                )
+
+
+class ShardListener(abc.ABC):
+    """The callbacks of a worker. Those of one shard alternate, and never overlap.
+
+    Callbacks of different shards run concurrently: each on a thread in the blocking client, and as
+    a task in the asyncio client, where they may be coroutines.
+    """
+
+    @abc.abstractmethod
+    def on_acquired(self, shard: int, token: int) -> Awaitable[None] | None:
+        """Starts work and returns. If it raises, `on_released` follows and the shard moves."""
+
+    @abc.abstractmethod
+    def on_released(self, shard: int, reason: LossReason) -> Awaitable[None] | None:
+        """Stops work. In a handoff, fenced writes succeed until this returns."""
+
+    def on_replaced(self) -> Awaitable[None] | None:
+        """A later process has taken over the instance id, and this worker has left the set."""
+        return None
+
+
+@dataclass(frozen=True)
+class ShardOwner:
+    worker_name: str
+    instance_id: str
+    session_id: int
+    token: int
+
+
+@dataclass(frozen=True)
+class ShardOwners:
+    """An immutable table of a set's owners. `shard_count` is 0 while the set does not exist."""
+
+    revision: int
+    shard_count: int
+    changed_shards: frozenset[int]
+    """The differences from the table that the iteration has returned before."""
+    _owners: Mapping[int, ShardOwner]
+
+    def get_owner(self, shard: int) -> ShardOwner | None:
+        return self._owners.get(shard)
