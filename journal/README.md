@@ -1,0 +1,134 @@
+# Journal
+
+Why Viewstamp is as it is: each problem, the options that were tried with their figures, and what failed. An entry describes the code of its time, so where
+it differs from the [manual](../README.md#documentation), the manual holds.
+
+| Directory | Content |
+|---|---|
+| `decisions/` | One design for each subsystem or mechanism |
+| `experiments/` | Measurements and failed attempts |
+| [`bugs/`](bugs/README.md) | One file for each bug: its cause, its fix and its test |
+
+## Shard sets
+
+- [Ordering the processes of an instance id](decisions/process-order.md)
+- [Shard assignment for deploys](decisions/shard-assignment.md)
+- [Shard balancing](decisions/shard-balancing.md)
+- [Shard callbacks: one queue and one deadline](decisions/shard-callbacks.md)
+- [Where the time of a handoff goes](decisions/shard-handoff.md)
+
+## Supervised commands
+
+- [Ending the command of `elect` in time](decisions/elect-watchdog.md)
+
+## Clients
+
+- [The client's core: timers, failover and threads](decisions/client-core.md)
+- [What happens after a leadership deadline passes](decisions/client-leadership.md)
+- [Packaging the client for applications](decisions/client-packaging.md)
+- [Which member a client uses, and what remains of a failover](decisions/client-policy.md)
+- Experiment: [The cost of separate, mostly idle clients](experiments/separate-clients.md)
+
+## Keys, watches and sessions
+
+- [History for the readers that need it](decisions/history-retention.md)
+- [The key store: a copy-on-write tree and an undo log](decisions/key-store.md)
+- [Session expiry across view changes](decisions/session-expiry.md)
+- Experiment: [Which backups get a Prepare at once](experiments/prepare-fan-out.md)
+
+## The etcd API
+
+- [The etcd API](decisions/etcd-api.md)
+- [Budgets of the etcd API](decisions/etcd-budgets.md)
+- [What real etcd consumers needed](decisions/etcd-consumers.md)
+- [Idle etcd watches](decisions/idle-etcd-watches.md)
+
+## Replication, storage and recovery
+
+- [Clean shutdown](decisions/clean-shutdown.md)
+- [How a read is confirmed](decisions/read-rounds.md)
+- [Faults during a reconfiguration can give the faulty nodes a majority](decisions/reconfiguration-to-faulty-majority.md)
+- [The encoding of replication messages](decisions/replication-encoding.md)
+- [Replication: what the papers say, and where we depart from them](decisions/replication-protocol.md)
+- [Which nodes confirm a restarted member](decisions/restart-confirmation.md)
+- [The write-ahead log](decisions/write-ahead-log.md)
+- Experiment: [Faults of the data directory](experiments/data-directory-faults.md)
+- Experiment: [Failover under full load](experiments/failover.md)
+- Experiment: [Failures inside a node](experiments/node-failures.md)
+- Experiment: [Power loss on separate machines](experiments/power-loss.md)
+- Experiment: [Recovery time under full load](experiments/recovery-time.md)
+- Experiment: [Retransmission in state transfer](experiments/state-transfer-probes.md)
+
+## Membership, placement and upgrades
+
+- [Identify disks and configurations, not names](decisions/disk-identity.md)
+- [Failure detection between nodes that share a group](decisions/failure-detector.md)
+- [Feature levels](decisions/feature-level.md)
+- [Gossip over TCP at a constant cost per node](decisions/gossip.md)
+- [Placement without a central planner](decisions/placement.md)
+- [Where primaries go](decisions/primary-placement.md)
+
+## Deletion, restore and forced recovery
+
+- [Choosing the first catalog](decisions/catalog-bootstrap.md)
+- [Which log a forced recovery continues from](decisions/forced-recovery.md)
+- [Locks across the replacement of a namespace](decisions/locks-across-replacement.md)
+- [Creating, deleting and replacing a namespace's group](decisions/namespace-lifecycle.md)
+
+## Memory, disks and overload
+
+- [Budgets of memory, disk and buffers](decisions/budgets.md)
+- [Overload](decisions/overload.md)
+- Experiment: [Two suspected leaks of disk space](experiments/full-disk-leads.md)
+- Experiment: [Overload in simulated time](experiments/simulated-overload.md)
+
+## Speed
+
+- [Flat requests and batched gets](decisions/flat-requests.md)
+- [Peer connections](decisions/peer-connections.md)
+- [The request path and overload](decisions/request-path.md)
+- [The path between a client and its group](decisions/serving-path.md)
+- Experiment: [Baseline](experiments/baseline.md)
+- Experiment: [Single calls](experiments/calls.md)
+- Experiment: [Capacity](experiments/capacity.md)
+- Experiment: [Changes before the first release](experiments/changes-before-first-release.md)
+- Experiment: [What the fixes of 0.3.0 cost](experiments/cost-of-fixes.md)
+- Experiment: [Figures of earlier builds](experiments/earlier-figures.md)
+- Experiment: [The forlane workload on one machine](experiments/forlane.md)
+- Experiment: [epoll against io_uring](experiments/io-uring.md)
+- Experiment: [Long requests run in slices](experiments/loop-stalls.md)
+- Experiment: [Comparison with ZooKeeper, etcd and the baseline](experiments/peers.md)
+- Experiment: [Scale on separate machines](experiments/scale.md)
+- Experiment: [Thirty minutes of steady load](experiments/steady-load.md)
+- Experiment: [The steady tail, the collector and a cold start](experiments/steady-tail.md)
+
+## Security
+
+- [Revoked nodes and clients](decisions/client-revocation-list.md)
+- [Security](decisions/security.md)
+- Experiment: [BoringSSL, and bursts of handshakes](experiments/boringssl.md)
+
+## Monitoring and status
+
+- [Kubernetes manifests](decisions/kubernetes.md)
+- [Monitoring](decisions/monitoring.md)
+- [Stale data and remedies on the status page](decisions/status-page.md)
+
+## Tests and tools
+
+- [How alternative designs were compared](decisions/comparison-method.md)
+- [The fault proxy](decisions/fault-proxy.md)
+- [History checker](decisions/history-checker.md)
+- [Launchers and start-up time](decisions/launchers.md)
+- [Load generator](decisions/load-generator.md)
+- [Runs of random-faults](decisions/random-faults.md)
+- [Frozen data of every release](decisions/release-fixtures.md)
+- [Fault scenarios on real processes](decisions/scenarios.md)
+- [The deterministic simulator](decisions/simulator.md)
+- [Packages and command handlers of the state machine](decisions/state-machine-packages.md)
+- [Modules of the test tools, and the time of the test suite](decisions/test-modules.md)
+- Experiment: [Which test covers which failure](experiments/failure-coverage.md)
+- Experiment: [One benchmark for failovers, restarts and deploys](experiments/fault-benchmark.md)
+- Experiment: [Fuzzing](experiments/fuzzing.md)
+- Experiment: [The independent check](experiments/independent-check.md)
+- Experiment: [Seeded defects](experiments/seeded-defects.md)

@@ -1,0 +1,310 @@
+# Bugs
+
+The [known issues](../../docs/reference/known-issues.md) list those that are open today.
+
+## Shard sets
+
+- [A refused campaign resigned a shard whose grant was in flight](campaign-resigns-shard-in-flight.md)
+- [Concurrent joins and drains exhaust the heap](concurrent-joins-exhaust-heap.md)
+- [A shard stayed granted although the executor had discarded its `onAcquired`](discarded-on-acquired.md)
+- [A restart within the TTL lost a worker's drain and pins](drain-lost-on-restart.md)
+- [An election named like a shard had several leaders](election-delivered-as-shard.md)
+- [A join with an ended session consumed the client's first join](ended-session-consumes-first-join.md)
+- [Evicting a set's last worker undid a resize](eviction-undoes-resize.md)
+- [`System.exit` in a shard callback hung the process](exit-in-shard-callback.md)
+- [After failed first joins, two processes replace each other](failed-first-joins-replace-both-processes.md)
+- [After a failed join, a predecessor displaced its successor](failed-join-makes-next-join-first.md)
+- [`isHandoff()` was true after the shard had moved](handoff-reported-after-move.md)
+- [One join replaced a set whose sessions had expired](join-replaces-shard-set.md)
+- [Empty nodes joined a cluster that was not among their seeds](new-cluster-joins-old-one.md)
+- [Only 32 equally loaded workers are compared](only-32-workers-are-compared.md)
+- [A pause of `shards join` moved a shard that its command still ran](pause-at-release.md)
+- [The pending first join of a replaced process displaces its successor](pending-first-join-displaces-successor.md)
+- [An absent worker lost its pins and drain during a restart of all others](pins-dropped-without-members.md)
+- [A predecessor displaced its successor](predecessor-displaces-successor.md)
+- [Two processes replaced each other in different sets](predecessor-wins-second-set.md)
+- [A process whose first join was not answered was refused as its own predecessor](process-replaced-by-itself.md)
+- [Shards moved before their `onReleased` had started](queued-shards-move-unannounced.md)
+- [A predecessor whose concurrent first join was refused displaced its successor](refused-concurrent-join-displaces-successor.md)
+- [A refused join consumed the client's first join](refused-join-consumes-first-join.md)
+- [An empty node with a removed node's name and address joined the old cluster](removed-name-joins-old-cluster.md)
+- [A restart takes a minute after joins and leaves of a large shard set](replay-of-shard-entries.md)
+- [A restart of the nodes extended a reservation](reservation-restarts-with-nodes.md)
+- [A resignation inside a shard callback waited for itself](resign-in-shard-callback-blocks.md)
+- [A scale-in stalls the namespace](scale-in-stalls-namespace.md)
+- [Shards stayed unowned or did not return, and an earlier count was refused](shard-assignment-gaps.md)
+- [Two processes replaced each other in different namespaces](takeover-across-namespaces.md)
+- [A node that had not joined answered the client's check for 0.1.0](unjoined-node-answers-level-check.md)
+- [An empty node confirmed commands for nodes and the balancer](unjoined-node-confirms-commands.md)
+- [Resizes of unlisted shard sets bypass the write admission](unlisted-set-resize-bypasses-admission.md)
+
+## Supervised commands
+
+- [A blocked standard output ended the command of `shards join`](blocked-output-ends-worker.md)
+- [The command of `elect` got another `JAVA_HOME`](command-gets-other-environment.md)
+- [The command of `elect` lost `IFS`, `PS1` and `RANDOM`](command-loses-shell-variables.md)
+- [A daemon escaped the watchdog](daemon-escapes-watchdog.md)
+- [A daemon that forked as the command exited outlived `elect`](daemon-outlives-reaper.md)
+- [After an early SIGSTOP, `elect` led without ever starting its command](early-stop-hangs-command-start.md)
+- [`elect` ended processes that its command had not started](elect-ends-inherited-child.md)
+- [An exported `IFS` with digits disabled the watchdog](field-separator-disables-watchdog.md)
+- [A command did not start in a directory that its user cannot enter](inaccessible-working-directory.md)
+- [SIGCONT started a command without its watchdog](sigcont-starts-unguarded-command.md)
+- [A standby could not start its command in a deleted directory](standby-cannot-start-command.md)
+- [The start script of a guarded command ran the caller's BASH_ENV](start-script-runs-bash-env.md)
+- [An uncommon signal ended the watchdog](uncommon-signal-ends-watchdog.md)
+- [The watchdog ended silently](watchdog-ends-silently.md)
+
+## Clients
+
+- [Blocked callbacks stopped all futures, and kept a lost grant](blocked-callbacks.md)
+- [A campaign never completed](campaign-never-completes.md)
+- [A checked exception ended the callbacks of a listener](checked-exception-stops-callbacks.md)
+- [A close inside a shard callback abandoned the session](close-inside-callback.md)
+- [`close()` waited for ever after an error](close-waits-forever.md)
+- [A command's timeout named a dead endpoint instead of the cause](dead-endpoint-hides-refusal.md)
+- [A write was applied although it was reported as not applied](denied-write-consumes-number.md)
+- [A discarded result hung campaigns, and then all writes of their client](discarded-result-hangs-client.md)
+- [A closed watch delivered events, and open watches counted as pending calls](events-after-watch-close.md)
+- [An evicted client's next write had an unknown outcome without a fault](evicted-client-unknown-outcome.md)
+- [A burst of futures started thousands of threads](futures-start-thousands-of-threads.md)
+- [Futures wait behind callbacks that block in I/O](futures-wait-behind-io.md)
+- [One callback's interrupt status reached the following ones](interrupt-reaches-later-callbacks.md)
+- [Invalid writes made valid ones time out](invalid-writes-stall-pipeline.md)
+- [One I/O stall starts over a thousand future threads](io-stall-starts-future-threads.md)
+- [Upgraded nodes helped a catalog of 0.1.0 to skip the wait for locks](outdated-client-skips-lock-wait.md)
+- [A raw command ignored the fence of its view](raw-command-ignores-view.md)
+- [Serial callbacks overlapped although none hung](serial-callbacks-overlap.md)
+- [`shutdownNow` no longer ended a callback executor](shutdown-leaves-watch-listener-blocked.md)
+- [`startAfter` selected keys outside its range](start-after-leaves-range.md)
+- [Strings with an unpaired surrogate aliased other keys](unpaired-surrogate-in-key.md)
+- [A name with an unpaired surrogate was granted and never reported](unpaired-surrogate-in-name.md)
+
+## Keys, watches and sessions
+
+- [A backup of 2 s fails under writes on nodes that are not full](backup-fails-under-writes.md)
+- [Watches, lock waiters and ranges that make progress end as compacted](current-watches-end-as-compacted.md)
+- [The resumption of a long entry can be dropped](dropped-apply-resumption.md)
+- [A dead session outlasted the limit of its postponement](expiry-exceeds-bound.md)
+- [Late renewals kept a grant that nobody used](late-renewals-discarded.md)
+- [The cost estimate of queue reads stalls the event loop](queue-estimate-stalls-loop.md)
+- [A small namespace needs minutes to restart](replay-of-long-entries.md)
+- [A restart takes a minute after value comparisons over a range](replay-of-value-comparisons.md)
+- [Results of ranges with a few large values exhaust the heap](skewed-range-results.md)
+
+## The etcd API
+
+- [The acquisition of a contended lock counts as a large write](contended-lock-counts-as-large-write.md)
+- [A late etcd release deletes a key whose acquisition kept or changed its lease](etcd-acquisition-with-kept-or-changed-lease.md)
+- [Connections of the etcd API are undercounted](etcd-connections-are-undercounted.md)
+- [Other leases' acquisitions make an etcd transaction fail](etcd-contended-lock-deletion.md)
+- [jetcd and npm watches skip events after a reconnection](etcd-created-response-skips-events.md)
+- [One client's delayed put fails the lease, lock and delete calls of other etcd clients](etcd-delayed-put-blocks-locks.md)
+- [Removing the leases of other keys makes an etcd deletion fail](etcd-detachments-starve-deletion.md)
+- [A late release deletes an etcd lock that an extended transaction has acquired again](etcd-extended-acquisition.md)
+- [A late etcd range deletion removes a lock that was acquired afterwards](etcd-late-range-deletion.md)
+- [A late etcd release deletes a key that was detached from its lease](etcd-late-release-after-lease-removal.md)
+- [A late etcd release deletes a key that a plain Put has overwritten](etcd-late-release-after-plain-put.md)
+- [A late etcd release deletes a lock of any name or form, or one of a busy lease](etcd-late-release-of-any-lock.md)
+- [A delayed LeaseRevoke or nested transaction gives an etcd lock a second holder](etcd-late-revocation.md)
+- [A delayed Unlock gives an etcd lock a second holder](etcd-late-unlock.md)
+- [An etcd Proclaim fails during an acquisition delay](etcd-proclaim-refused-during-release.md)
+- [etcd transactions with a range deletion fail each other and block other writers](etcd-range-transactions-starve.md)
+- [etcd transactions that delete different keys of one lease fence each other](etcd-shared-lease-conflicts.md)
+- [A release that is delayed after its PING gives an etcd lock a second holder](etcd-stuck-release.md)
+- [One put of an etcd client applies twice](etcd-write-applies-twice.md)
+- [Failed etcd Lock calls leave keys that block the lock](failed-lock-calls-leave-keys.md)
+- [The guard of a release makes a large transaction too large](guard-exceeds-request-limit.md)
+- [etcd clients of an isolated node lose their locks](isolated-node-holds-keepalives.md)
+- [A plain put with keep_session is refused during an acquisition delay](kept-session-put-refused-during-release.md)
+- [A large revision livelocks a node's etcd watches](large-revision-livelocks-etcd-watches.md)
+- [The deletion of a leased key starves](leased-key-deletion-starves.md)
+- [A misspelled header selects the namespace `default`](misspelled-namespace-header.md)
+- [A deletion did not wait for an npm election from before the upgrade](npm-election-across-upgrade.md)
+- [A progress request deadlocks an etcd Watch stream](progress-request-deadlocks-watch.md)
+- [A refused etcd transaction rewrites its lock key](refused-acquisition-rewrites-lock.md)
+- [A refused etcd watch is silent, or ends its whole stream](refused-etcd-watch.md)
+- [The guard of an etcd deletion makes a put count as a lock](release-guard-counts-as-lock.md)
+- [The guard of an etcd release makes a valid transaction too large](release-guard-exceeds-request-limit.md)
+- [An expired call of a Python etcd client closes its connection](reset-of-unsent-call-closes-connection.md)
+- [One slow etcd stream delays the large revisions of other streams](slow-etcd-stream-delays-retries.md)
+- [A client without a credential blocks the etcd API and floods the log](unauthenticated-etcd-calls.md)
+- [Waiting etcd calls retained more than they reserved](waiting-etcd-calls-undercounted.md)
+
+## Replication, storage and recovery
+
+- [The incarnation of an abandoned recovery ended a healthy node](abandoned-incarnation.md)
+- [A copy of a WAL segment dropped an acknowledged transaction](copied-log-segment.md)
+- [With `--trust-disk`, a damaged last frame lost a write](damaged-last-frame.md)
+- [Downloads beside background work exhaust the heap](downloads-behind-background-work.md)
+- [After two earlier disk stalls, a primary whose disk hung was kept for 40 s](earlier-stalls-delay-failover.md)
+- [A failed start made a witness forget other nodes' shutdowns](failed-start-loses-deposits.md)
+- [SIGKILL during a start lost the proof of a current disk](interrupted-start-loses-proof.md)
+- [`status` named no remedy for a member that had missed `node remove --lost`](lost-declaration-misses-member.md)
+- [A node that was declared lost exited once per group](lost-node-exits-repeatedly.md)
+- [`node-faults` failed one operation (cause not isolated)](node-faults-fails-operation.md)
+- [An obsolete disk resumed as a member, and its node exited](obsolete-disk-resumes.md)
+- [An obsolete `node remove --lost` lost a write](obsolete-loss-declaration.md)
+- [With `--trust-disk`, an overwritten end of the log lost a write](overwritten-log-tail.md)
+- [A member that is short of disk space counts a recovering member as part of the quorum](recovering-member-counts-as-quorum.md)
+- [A start under a wrong name deleted the node's watermark](refused-start-deletes-watermark.md)
+- [A dead member was never replaced under large writes](repair-never-ends-under-writes.md)
+- [A backup stays behind after a restart, although its state fits](restarted-backup-stays-behind.md)
+- [A log transfer on a slow link discarded every reply](restarted-transfers-discard-replies.md)
+- [After nodes stop one after another, a running majority may not serve](sequential-stop.md)
+- [Nodes that shared a runtime directory marked intact disks as lost](shared-runtime-directory.md)
+- [Views change without a fault (open)](short-pauses-change-views.md)
+- [Recovery under full load exceeds 5 s (open)](slow-recovery-under-load.md)
+- [Syncs of over 2 s on a majority changed views without end](slow-syncs-change-views.md)
+- [Starts that neither ended nor failed](start-never-ends.md)
+- [View changes and group recoveries livelocked on slow links and disks](timeouts-discard-progress.md)
+- [A member with an old disk confirmed another member's obsolete incarnation](unverified-disk-confirms-incarnation.md)
+- [A burst of getUsage calls changes the view of a namespace with many shard sets](usage-reads-change-view.md)
+- [A start with a wrong data directory marks the intact disk as old](wrong-data-directory.md)
+- [A start retries forever if `damaged` is a file or `watermark` is a directory](wrong-file-type-retries-forever.md)
+
+## Membership, placement and upgrades
+
+- [A delayed administrative request acted on a later state](administrative-request-runs-again.md)
+- [A node that was cut off gave definite answers](cut-off-node-answers-definitely.md)
+- [A node that was cut off denied a node to `node remove --lost`](cut-off-node-denies-lost-node.md)
+- [A delayed `namespace set-quota` undid a later one](delayed-quota-undoes-later-one.md)
+- [The feature level rose while the last old node was paused](feature-level-rises-early.md)
+- [The balancer returned primaries to a node with a stalled checkpoint](primaries-return-to-stalled-node.md)
+- [`rebalance` failed 7,560 operations](rebalance-fails-operations.md)
+- [The records of deleted namespaces and removed nodes are never collected](records-never-collected.md)
+- [The successor of a removed node stayed removed if its clock was behind](replacement-node-stays-removed.md)
+- [`split-heal` missed its limit of 3 s](slow-agreement-after-split.md)
+
+## Deletion, restore and forced recovery
+
+- [`backup --all` succeeded without a namespace](backup-omits-namespace.md)
+- [A forced recovery of the catalog ended the wait of a deletion](catalog-recovery-ends-deletion-wait.md)
+- [The history of a deletion blocks the puts of all namespaces](deleted-keys-block-puts.md)
+- [`namespace delete` succeeded while the namespace served](deleted-namespace-returns.md)
+- [A stalled link disabled the check of a deletion during an upgrade](deletion-guard-skipped-on-timeout.md)
+- [A namespace whose members were all gone could not be deleted](deletion-ignores-removed-members.md)
+- [Deleting a namespace during a long wait for locks blocks its name for 25.2 hours](deletion-inherits-long-wait.md)
+- [A serving namespace was deleted because of ended loss declarations](deletion-trusts-ended-declaration.md)
+- [A deletion during an upgrade did not wait for etcd locks](deletion-trusts-outdated-primary.md)
+- [Each new primary of the catalog restarted a deletion's wait](deletion-wait-restarts.md)
+- [Removed nodes that returned after a deletion revived the name](earlier-group-revives-deleted-name.md)
+- [An empty key from before the upgrade counts as a lock forever](empty-key-counts-as-lock-forever.md)
+- [The deletion of a lost namespace without locks blocked its name for 21 hours](estimated-deletion-waits-for-data-lease.md)
+- [A forced recovery that committed late destroyed a serving group](forced-recovery-commits-late.md)
+- [Forced recovery dropped writes that a survivor had executed](forced-recovery-drops-survivor-writes.md)
+- [A recovered catalog replaced an intact namespace from an obsolete group](forced-recovery-revives-obsolete-group.md)
+- [A forced recovery discarded the writes of a survivor with a stalled disk](forced-recovery-skips-stalled-survivor.md)
+- [A forced recovery during an upgrade from 0.1.0 did not wait for locks](forced-recovery-under-outdated-catalog.md)
+- [A lock could be renewed while a forced recovery waited for its expiry](forced-recovery-waits-before-fence.md)
+- [One member's nearly full disk stops all puts](full-disk-blocks-writes.md)
+- [Full disks block a view change](full-disks-block-view-change.md)
+- [The history of a deletion blocks a forced recovery](history-blocks-forced-recovery.md)
+- [A member that could not hold the log blocked a group recovery](lagging-proposer-blocks-group-recovery.md)
+- [A known lock with a TTL above 24 hours got a second holder](lock-above-one-day.md)
+- [A lock got a second holder after its namespace was replaced](lock-outlasts-replacement.md)
+- [A replacement without a survivor dropped the lost group's wait for locks](lost-group-forgets-its-wait.md)
+- [A lost namespace could not be deleted without memory for a copy](lost-namespace-deletion-needs-memory.md)
+- [One crash stops a group whose other backup lacks memory (open)](member-without-memory-blocks-view.md)
+- [Forced recovery dropped the last write of a survivor that had missed an epoch](missed-epoch-truncates-survivor.md)
+- [A recovered catalog replaced an intact namespace while it awaited one node](one-absent-node-hides-later-group.md)
+- [A member of an earlier release served a replaced group with an upgraded member's help](outdated-member-serves-replaced-group.md)
+- [An overcommitted node blocks the deletion that would free its disk](overcommitted-node-blocks-deletions.md)
+- [`restore --all` reported that nothing was applied after restoring some namespaces](partial-restore-exit-code.md)
+- [A recovered catalog dropped a lost group's wait for locks](recovered-catalog-forgets-lost-wait.md)
+- [A recovered catalog restored a backup without waiting for its locks](recovered-catalog-forgets-unsealed-source.md)
+- [A recovered catalog shortened a grant delay to 5 minutes](recovered-catalog-shortens-grant-delay.md)
+- [A recovered group at feature level 1 granted locks during its grant delay](recovered-group-stays-at-level-one.md)
+- [Removed members served a replaced group without any partition](removed-members-serve-replaced-group.md)
+- [A replaced catalog authorized `node remove`, and a replaced group then served](replaced-catalog-authorizes-removal.md)
+- [A majority that restarted behind a partition served its replaced group](replaced-majority-serves.md)
+- [Replaced members were not contacted once their names had other addresses](replaced-members-with-reused-names.md)
+- [Complete groups never served after a restart, once half of the nodes had been replaced](restart-waits-for-replaced-nodes.md)
+- [A lock in a survivor's uncommitted entries got a second holder](restarted-survivor-forgets-lock.md)
+- [A restore did not wait for the locks of a lost group](restore-forgets-unsealed-source.md)
+- [`restore --all` did not fit on the nodes that had held its backup](restore-order-leaves-no-room.md)
+- [A deletion and restore blocked locks, although an earlier restore's wait had ended](restore-repeats-elapsed-lock-delay.md)
+- [The restore of a deleted namespace under another name delayed its grants](restore-under-another-name-waits.md)
+- [The runbook's deletion after a forced recovery was refused](runbook-deletion-refused.md)
+- [Sessions expired while their group refused clients](sessions-expire-during-suspension.md)
+- [One member's stalled checkpoint stops all puts](stalled-checkpoint-blocks-writes.md)
+- [A recovered catalog gave a name a second group, and stranded workflows](two-groups-after-catalog-recovery.md)
+- [One unavailable namespace stopped `restore --all --skip-existing`](unavailable-namespace-stops-restore.md)
+- [A survivor whose replica could not start counted as empty](unstarted-survivor-counts-as-empty.md)
+
+## Memory, disks and overload
+
+- [Scans of closed connections block every list](abandoned-scans.md)
+- [Writes are admitted regardless of the apply queue](apply-queue-is-unlimited.md)
+- [A reopened node keeps some of its buffers charged](buffers-leak-on-reopening.md)
+- [A burst on a slow link cost a live client its leadership](burst-costs-leadership.md)
+- [Cached results exhaust the heap](cached-results-exhaust-heap.md)
+- [The catch-up of many paused clients ends a node](catch-up-exhausts-heap.md)
+- [One storage failure ended a node with OutOfMemoryError](closed-run-stays-in-memory.md)
+- [Checkpoints fill the disk](concurrent-checkpoints-fill-disk.md)
+- [A dead receiver of a state transfer throttles writes for 10 s](dead-receiver-throttles-writes.md)
+- [Deletions that free nothing block the one that would free the disk](deletion-allowance-is-exhausted.md)
+- [Elections, shard sets, watches and empty namespaces are undercounted](elections-are-undercounted.md)
+- [Ephemeral puts exhaust the heap of a node that cannot write a checkpoint](essential-writes-exhaust-heap.md)
+- [A forwarded response closes the replication connection](forwarded-response-too-large.md)
+- [The balancer does not relieve a full node](full-node-is-not-relieved.md)
+- [A full node refuses etcd releases and conditional writes](full-node-refuses-release.md)
+- [A worker never learned of its shards if their list exceeded the send buffers](grant-list-exceeds-send-budget.md)
+- [Puts that keep their value exhaust the heap](keep-value-exhausts-heap.md)
+- [Large frames never arrived over a slow link](large-frames-on-slow-link.md)
+- [Large responses on a slow link cost a live client its leadership](large-responses-cost-leadership.md)
+- [A list or backup on a full node ends as compacted](list-compacted-on-full-node.md)
+- [One list makes large writes fail on nodes that are 20% full](list-delays-writes-on-node-with-free-memory.md)
+- [`backup --all` omitted a namespace that was created on a new node behind a partition](list-misses-growth-behind-partition.md)
+- [A deeply nested request fails nodes and shared connections](nested-request-fails-nodes.md)
+- [One deletion under overlapping watches ends a node](overlapping-watches-exhaust-heap.md)
+- [`overload` kept 73% of its peak goodput (open, cause not isolated)](overload-goodput.md)
+- [Overwrites end half-full nodes](overwrites-exhaust-heap.md)
+- [Overwrites fill the disk](overwrites-fill-disk.md)
+- [A slow or paused full node exits, and again at each start](paused-node-exhausts-heap.md)
+- [A paused client with read-only transactions ends nodes](paused-reader-exhausts-heap.md)
+- [Restores, moves and forced recoveries misjudged their room](placement-ignores-size.md)
+- [`heap_bytes` omits the pool of unused chunks](pooled-chunks-are-not-reported.md)
+- [Repeated lists make puts time out on nodes that are not full](repeated-lists-delay-writes.md)
+- [Compressed and padded requests exhaust the heap](requests-charged-by-wire-size.md)
+- [Established streams stop without an error on full nodes](resumed-streams-stall-on-full-nodes.md)
+- [A node that returns to a grown namespace cannot start](returning-node-exhausts-heap.md)
+- [The rollback of a large deletion exhausts the heap](rollback-exhausts-heap.md)
+- [A deletion that is rolled back lets a full node admit new keys](rolled-back-deletion-admits-keys.md)
+- [A full node refuses a transaction that shrinks large values](shrinking-transaction-refused.md)
+- [A shutdown on a full disk forced a recovery](shutdown-on-full-disk-loses-proof.md)
+- [Small cached results exhaust the heap of a full node](small-results-exhaust-heap.md)
+- [Watches and grants stop after a shortage of buffers](streams-stop-after-buffer-shortage.md)
+- [The results of writes that a full node always admits exhaust its heap](surplus-results-exhaust-heap.md)
+- [A state transfer from a nearly full node never ends](transfer-restarts-on-full-node.md)
+- [Nodes that 0.2.0 has filled stop serving during their upgrade](upgraded-full-nodes-stay-behind.md)
+- [A view change gives a member the entries that it has refused](view-change-bypasses-memory-limit.md)
+
+## Security
+
+- [Clients accept a revoked node certificate](client-accepts-revoked-node.md)
+- [An invalid access file leaves revoked rights in force](invalid-access-file-keeps-rights.md)
+- [One host takes all connections of a node](one-host-takes-all-connections.md)
+
+## Monitoring and status
+
+- [Alerts missed a total outage, and restarted their timers](alerts-miss-outages.md)
+- [A full log pipe stopped a node that reported ready](blocked-log-stops-node.md)
+- [An intermediate certificate expires without a warning](intermediate-expires-unannounced.md)
+- [Kubernetes updated beside an unready pod, and routed to a dead one](kubernetes-ignores-unready-pod.md)
+- [A stalled survivor was not always named](stalled-survivor-is-not-named.md)
+- [`status` asked to upgrade removed nodes](status-asks-to-upgrade-removed-nodes.md)
+- [Status offered a forced recovery while members only had stalled disks](status-offers-recovery-for-slow-disks.md)
+- [Status showed the replicas of a slow node as unreachable](status-omits-slow-node.md)
+- [Five errors of the status pages](status-page-details.md)
+- [The status page offered only a forced recovery](status-page-offers-only-forced-recovery.md)
+
+## Tests and tools
+
+- [`DevTest` used an unreserved port](dev-test-uses-unreserved-port.md)
+- [The JUnit extension failed a test that ended interrupted](junit-fails-interrupted-test.md)
+- [The test suite ran no earlier release](mixed-versions-untested.md)
+- [Races in tests with real processes or clocks](races-in-process-tests.md)
+- [The simulator required progress during a slow shutdown](simulator-overlaps-slow-shutdown.md)
+- [The test of `top` failed at random](top-test-race.md)
+- [Checks that were too weak, and fixes without tests](weak-shard-and-monitoring-checks.md)
