@@ -21,7 +21,11 @@ class DocumentationLinksTest {
     @Test
     void everyLinkHasATarget() throws IOException {
         List<Path> pages = new ArrayList<>(Stream.of(
-                        "README.md", "ARCHITECTURE.md", "examples/README.md", "journal/README.md", "journal/bugs/README.md")
+                        "README.md",
+                        "ARCHITECTURE.md",
+                        "examples/README.md",
+                        "journal/README.md",
+                        "journal/bugs/README.md")
                 .map(ROOT::resolve)
                 .toList());
         try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
@@ -30,10 +34,12 @@ class DocumentationLinksTest {
         List<String> brokenLinks = new ArrayList<>();
         int linkCount = 0;
         for (Path page : pages) {
-            for (MatchResult link : RELATIVE_LINK.matcher(Files.readString(page)).results().toList()) {
+            for (MatchResult link :
+                    RELATIVE_LINK.matcher(Files.readString(page)).results().toList()) {
                 linkCount++;
                 Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
-                if (!Files.exists(target) || (link.group(2) != null && !listAnchors(target).contains(link.group(2)))) {
+                if (!Files.exists(target)
+                        || (link.group(2) != null && !listAnchors(target).contains(link.group(2)))) {
                     brokenLinks.add(ROOT.relativize(page) + ": " + link.group());
                 }
             }
@@ -46,7 +52,10 @@ class DocumentationLinksTest {
     private static List<String> listAnchors(Path page) throws IOException {
         return Files.readAllLines(page).stream()
                 .filter(line -> line.startsWith("#"))
-                .map(heading -> heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").strip().replace(' ', '-'))
+                .map(heading -> heading.toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .strip()
+                        .replace(' ', '-'))
                 .toList();
     }
 }
