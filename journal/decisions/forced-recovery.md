@@ -25,3 +25,39 @@ source's view for this purpose.
 - Without a proof, the most committed log wins, although the other may have been its continuation.
   [Comparing the entries](../bugs/forced-recovery-drops-survivor-writes.md) was added later for this case.
 - A learner of the previous release reports view 0, so it is ranked as before until its node is upgraded and it fetches again.
+
+## Uncommitted entries
+
+A deposed primary logs a compare-and-set. The client's retry fails on the new primary, and the client is told so. Then only the deposed primary survives, and the forced recovery applies the write.
+Its log is the same as that of a backup whose primary acknowledged the write and died before the next commit message.
+
+| Option | Verdict |
+|---|---|
+| Always drop | Loses acknowledged writes in the common case, since a backup's commit number lags. |
+| Always keep | Silently applies failed writes. |
+| List the keys in the commands | Shows writes that would fail, and no keys of a range deletion. |
+| **Execute the entries on a copy, list the difference, and let the operator decide** | Chosen (`RecoveryPreviews`, `KeyDifferences`). The default stays "keep". |
+
+"Uncommitted" means above the highest commit number of *any* reachable replica. The survivor's own can be lower, and dropping from there would lose entries that are known to be committed.
+The decision is bound to the survivor and its two numbers, so it never applies to another log. Revisions and waits for locks still follow the whole log.
+The preview is a request of its own, because 0.3.0 would ignore a flag and run the recovery.
+
+**Cost.** One more survey, and with uncommitted entries one more transient copy of the state on the survivor.
+
+## Set-aside replicas
+
+After the loss of the catalog, a namespace may have moved to nodes that joined while every survivor was down. The survivors' disks are the same whether or not it has, so a recovery from
+the former member cannot be refused in one case and allowed in the other. Waiting for nodes is no help, since these have no known name. That argument holds. What was avoidable is the
+deletion of the intact replicas when they returned.
+
+| Option | Verdict |
+|---|---|
+| Keep the replicas running, suspended | They keep all their memory, and go on changing views and members. |
+| Copy each into a file | Needs as much free disk space again, and a full disk would fail the storage at each attempt. |
+| Keep every deleted replica that lacks the seal | A backup that was down during an ordinary deletion would keep deleted data. |
+| **Keep the checkpoint and the log in the storage, under metadata that marks them** | Chosen (`SetAsideGroup`): one small WAL record. |
+
+The descriptor that deletes the group says that it was replaced, because a returning node may receive that before anything else. The catalog commits this fact with the replacement, so its next primary
+announces it too. A catalog primary of 0.3.0 does not, and the replicas are then deleted as before. So are those on a node of 0.3.0.
+
+**Cost.** The checkpoint stays on disk. The log stays in memory too, since the WAL rewrites it when it reclaims segments. It is at most about the size of the checkpoint, or 1 MiB, and counts as `memory_bytes`.

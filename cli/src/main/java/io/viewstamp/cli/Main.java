@@ -1,5 +1,6 @@
 package io.viewstamp.cli;
 
+import io.viewstamp.cli.admin.SetAsideCommands;
 import io.viewstamp.cli.admin.BackupCommand;
 import io.viewstamp.cli.admin.BalancerCommands;
 import io.viewstamp.cli.admin.ConfirmRestartCommand;
@@ -65,6 +66,7 @@ public final class Main {
             SessionCommands.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SetAsideCommands.class,
             CertificatesCommand.class,
             TokenCommand.class,
             CompletionCommand.class,

@@ -128,6 +128,10 @@ public interface Admin {
     BackupProgress backupNamespace(String namespace, OutputStream output, Consumer<BackupProgress> progress)
             throws IOException;
 
+    /** As {@link #backupNamespace}, for a replica that {@code node} has set aside after a forced recovery. */
+    BackupProgress exportSetAsideReplica(String node, long groupId, OutputStream output, Consumer<BackupProgress> progress)
+            throws IOException;
+
     /** Reads all of {@code file} and returns its totals. A damaged file fails with {@link InvalidArgumentException}. */
     BackupProgress verifyBackup(Path file) throws IOException;
 

@@ -1,5 +1,7 @@
 package io.viewstamp.replication;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.List;
 
 /**
@@ -10,6 +12,23 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent")
 public record StoredReplica(
         Condition condition, byte[] metadata, long checkpointOpNumber, List<byte[]> entries, long commitNumber) {
+
+    /** Returns the commands among {@code entries} by op-number, without the protocol's own entries. */
+    public NavigableMap<Long, byte[]> getCommands() {
+        NavigableMap<Long, byte[]> commands = new TreeMap<>();
+        long opNumber = checkpointOpNumber;
+        for (byte[] entry : entries) {
+            opNumber++;
+            if (LogEntries.isCommand(entry)) {
+                commands.put(opNumber, entry);
+            }
+        }
+        return commands;
+    }
+
+    public long getOpNumber() {
+        return checkpointOpNumber + entries.size();
+    }
 
     /** What is known about the age of the stored state. */
     public enum Condition {

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.UncommittedChanges;
+import java.util.SortedMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
@@ -52,6 +54,19 @@ public interface GroupService {
 
     /** Replaces {@link #apply} while a state is being loaded. Must be repeated until it returns true. */
     boolean applyStep(long opNumber, byte[] command);
+
+    /** Executes {@code commandsByOpNumber} on a private copy. */
+    default void applyAll(SortedMap<Long, byte[]> commandsByOpNumber) {
+        commandsByOpNumber.forEach((opNumber, command) -> {
+            boolean isApplied = false;
+            while (!isApplied) {
+                isApplied = applyStep(opNumber, command);
+            }
+        });
+    }
+
+    /** As {@link #applyAll}, and returns the difference that this makes to {@link #exportKeys}. */
+    UncommittedChanges applyAndListChanges(SortedMap<Long, byte[]> commandsByOpNumber);
 
     /** The replica is primary and has executed every entry of earlier views. */
     void startServing();

@@ -1,5 +1,6 @@
 package io.viewstamp.cli.admin;
 
+import io.viewstamp.client.BackupProgress;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.cli.command.ClientCommand;
@@ -43,5 +44,19 @@ abstract class AdminCommand extends ClientCommand {
                 .put("primary", route.getPrimary().isEmpty() ? null : route.getPrimary())
                 .putArray("members");
         route.getMembersList().forEach(member -> members.addObject().put("node", member.getNode()));
+    }
+
+    final void reportTransfer(String verb, String namespaceName, BackupProgress total) {
+        printResult(
+                Text.escapeControls(verb + " namespace " + namespaceName + " as of revision " + total.revision() + ": "
+                        + formatSize(total)),
+                result -> result.put("namespace", namespaceName)
+                        .put("revision", total.revision())
+                        .put("key_count", total.keyCount())
+                        .put("byte_count", total.byteCount()));
+    }
+
+    static String formatSize(BackupProgress progress) {
+        return progress.keyCount() + " keys, " + progress.byteCount() + " bytes";
     }
 }

@@ -32,14 +32,8 @@ public final class BackupCommand extends TransferCommand {
         try {
             if (allNamespaces) {
                 backUpAll(client.getAdmin());
-            } else if (Files.exists(file) && !Files.isRegularFile(file)) {
-                throw CommandException.ofUsage("FILE " + file + " is not a regular file");
             } else {
-                backUpNamespace(
-                        client.getAdmin(),
-                        getNamespaceName(),
-                        Files.exists(file) ? file.toRealPath() : file,
-                        this::reportProgress);
+                backUpNamespace(client.getAdmin(), getNamespaceName(), file, this::reportProgress);
             }
         } catch (IOException e) {
             throw CommandException.ofFile("write", file, e);
@@ -58,12 +52,12 @@ public final class BackupCommand extends TransferCommand {
                     ExitCode.UNAVAILABLE,
                     "--all could omit namespaces, so back up each with --namespace: " + list.getIncompleteReason());
         }
-        try (PartialDirectory partial = new PartialDirectory(getParent(file), file.getFileName() + ".partial")) {
+        try (PartialDirectory partial = new PartialDirectory(BackupFiles.getParent(file), file.getFileName() + ".partial")) {
             for (Route route : list.getNamespacesList()) {
                 backUpUnlessDeleted(
                         admin, route.getNamespace(), partial.getPath().resolve(route.getNamespace() + FILE_SUFFIX));
             }
-            moveDurably(partial.getPath(), file);
+            BackupFiles.moveDurably(partial.getPath(), file);
         }
     }
 
@@ -89,28 +83,7 @@ public final class BackupCommand extends TransferCommand {
 
     private void backUpNamespace(Admin admin, String namespaceName, Path target, Consumer<BackupProgress> progress)
             throws IOException {
-        Path partial = Files.createTempFile(getParent(target), target.getFileName() + ".", ".partial");
-        // Covers SIGINT and SIGTERM, which skip the finally block.
-        partial.toFile().deleteOnExit();
-        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
-            BackupProgress total = admin.backupNamespace(namespaceName, output, progress);
-            channel.force(true);
-            moveDurably(partial, target);
-            reportTransfer("backed up", namespaceName, total);
-        } finally {
-            Files.deleteIfExists(partial);
-        }
-    }
-
-    private static void moveDurably(Path source, Path target) throws IOException {
-        try (FileChannel directoryChannel = FileChannel.open(getParent(target))) {
-            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-            directoryChannel.force(true);
-        }
-    }
-
-    private static Path getParent(Path path) {
-        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+        BackupProgress total = BackupFiles.replaceFile(target, output -> admin.backupNamespace(namespaceName, output, progress));
+        reportTransfer("backed up", namespaceName, total);
     }
 }

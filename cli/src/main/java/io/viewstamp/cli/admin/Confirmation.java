@@ -18,10 +18,21 @@ final class Confirmation {
     boolean confirmed;
 
     void require(Terminal terminal, String warning) {
-        if (confirmed) {
-            return;
+        if (!confirmed && !isYes(readAnswer(terminal, warning + " Continue? [y/N]"))) {
+            throw createRefusal();
         }
-        terminal.error().print(Text.escapeControls(warning) + " Continue? [y/N] ");
+    }
+
+    static boolean isYes(String answer) {
+        return answer.matches("(?i)y|yes");
+    }
+
+    static CommandException createRefusal() {
+        return new CommandException(ExitCode.NEGATIVE, "not confirmed; nothing was changed");
+    }
+
+    static String readAnswer(Terminal terminal, String question) {
+        terminal.error().print(Text.escapeControls(question) + " ");
         terminal.error().flush();
         String response;
         try {
@@ -33,8 +44,6 @@ final class Confirmation {
             terminal.error().println();
             throw CommandException.ofUsage("standard input has no answer; pass --yes to confirm");
         }
-        if (!response.strip().matches("(?i)y|yes")) {
-            throw new CommandException(ExitCode.NEGATIVE, "not confirmed; nothing was changed");
-        }
+        return response.strip();
     }
 }

@@ -1,5 +1,10 @@
 package io.viewstamp.cli.admin;
 
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.protocol.RecoveryPreview;
+import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.client.Admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;
@@ -175,13 +180,28 @@ public final class NamespaceCommands {
         @Mixin
         Confirmation confirmation = new Confirmation();
 
+        @Mixin
+        UncommittedEntries uncommitted = new UncommittedEntries();
+
         @Override
         protected int run(ViewstampClient client) {
-            confirmation.require(
-                    getTerminal(),
-                    "Forced recovery of namespace " + name
-                            + " may lose acknowledged writes, and ends all its sessions.");
-            Route route = getLongTimeoutAdmin(client).forceRecovery(name);
+            Admin admin = getLongTimeoutAdmin(client);
+            String warning = "Forced recovery of namespace " + name + " may lose acknowledged writes, and ends all its sessions.";
+            AdminRequest.Builder request =
+                    AdminRequest.newBuilder().setForceRecovery(NamespaceName.newBuilder().setNamespace(name));
+            if (NamespaceNames.isValid(name)) {
+                RecoveryPreview preview = UncommittedEntries.fetchPreview(admin, name);
+                if (uncommitted.isDryRun) {
+                    printResult(String.join("\n", UncommittedEntries.describePreview(preview)), result -> UncommittedEntries.putPreview(result, preview));
+                    return ExitCode.SUCCESS;
+                }
+                request.setRecoveryChoice(uncommitted.confirmChoice(getTerminal(), confirmation, warning, preview));
+            } else if (uncommitted.isDryRun || uncommitted.isDropRequested) {
+                throw CommandException.ofUsage("--dry-run and --drop-uncommitted need a namespace with keys, not " + name);
+            } else {
+                confirmation.require(getTerminal(), warning);
+            }
+            Route route = admin.call(request).getRoute();
             getTerminal().printDiagnostic("acknowledged writes that only the lost replicas held are lost");
             if (NamespaceNames.isValid(name) && isEmpty(client)) {
                 getTerminal()

@@ -28,18 +28,4 @@ abstract class TransferCommand extends AdminCommand {
             getTerminal().printDiagnostic(formatSize(progress) + " so far");
         }
     }
-
-    final void reportTransfer(String verb, String namespaceName, BackupProgress total) {
-        printResult(
-                Text.escapeControls(verb + " namespace " + namespaceName + " as of revision " + total.revision() + ": "
-                        + formatSize(total)),
-                result -> result.put("namespace", namespaceName)
-                        .put("revision", total.revision())
-                        .put("key_count", total.keyCount())
-                        .put("byte_count", total.byteCount()));
-    }
-
-    private static String formatSize(BackupProgress progress) {
-        return progress.keyCount() + " keys, " + progress.byteCount() + " bytes";
-    }
 }

@@ -21,6 +21,7 @@ public final class EntryRules {
                 .addAllMembers(descriptor.members())
                 .addAllPreviousMembers(descriptor.previousMembers())
                 .setDeleted(descriptor.deleted())
+                .setReplaced(descriptor.replaced())
                 .setProtocolBytes(descriptor.protocolBytes())
                 .build();
     }
@@ -33,7 +34,8 @@ public final class EntryRules {
                 entry.getMembersList(),
                 entry.getPreviousMembersList(),
                 entry.getDeleted(),
-                entry.getProtocolBytes());
+                entry.getProtocolBytes(),
+ entry.getReplaced());
     }
 
     /** Returns the name of the item that {@code entry} is a version of. */

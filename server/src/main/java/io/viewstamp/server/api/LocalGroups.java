@@ -1,5 +1,6 @@
 package io.viewstamp.server.api;
 
+import java.util.NavigableMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -19,11 +20,16 @@ public interface LocalGroups {
     /** Handles a unary group request on this node with a node's rights. The callback runs exactly once. */
     void callLocalGroup(Request request, Consumer<Response> callback);
 
+    /** Executes the uncommitted commands of a replica, or some of them, on a copy of its state. Runs off the event loops. */
+    interface LogExecutor {
+        void executeCommands(GroupService copy, NavigableMap<Long, byte[]> commandsByOpNumber);
+    }
+
     /**
-     * Builds a private copy of the local replica's state, in any status, with its uncommitted commands applied: some of
-     * them may have been acknowledged. Passes null if the node runs no replica of the group.
+     * Builds a private copy of the local replica's state, in any status, and passes it to {@code executor}. That of a
+     * set-aside replica has its whole log applied instead. Passes null if the node has no replica of the group.
      */
-    void copyState(long groupId, Consumer<@Nullable GroupService> callback);
+    void copyState(long groupId, LogExecutor executor, Consumer<@Nullable GroupService> callback);
 
     /** Like {@link #copyState}, but builds no copy, and passes an upper bound of its {@code successor_delay_millis}. */
     void computeMaxSuccessorDelay(long groupId, Consumer<@Nullable Long> callback);
@@ -39,4 +45,9 @@ public interface LocalGroups {
 
     /** Stops the replica and deletes its data. From now on requests to the group fail with NAMESPACE_NOT_FOUND. */
     void deleteGroup(long groupId);
+
+    /** Like {@link #deleteGroup}, but keeps the data of the replica until {@link #deleteSetAsideGroup}. */
+    void setGroupAside(long groupId, String namespace);
+
+    void deleteSetAsideGroup(long groupId, Runnable onDurable);
 }

@@ -1,5 +1,6 @@
 package io.viewstamp.server.api;
 
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.budget.MemoryLedger;
@@ -10,6 +11,9 @@ import java.util.function.Consumer;
 public interface LocalReports {
     /** Collects a current report of every local replica, tombstones included. */
     void collectReports(Consumer<List<HostedReplica>> callback);
+
+    /** Collects the replicas that {@link LocalGroups#setGroupAside} has kept. */
+    void collectSetAsideReplicas(Consumer<List<SetAsideReplica>> callback);
 
     /** Returns the accounts of this node's memory and disk, and the reports of other nodes. */
     MemoryLedger getLedger();

@@ -248,13 +248,13 @@ public final class MemoryLedger {
     }
 
     /**
-     * Reserves memory for a private copy of the state of {@code groupId}, until {@link #releaseCopy}. Returns the refusal,
+     * Reserves memory for a private copy of the state of {@code groupId}, at least {@code minBytes}, until {@link #releaseCopy}. Returns the refusal,
      * or null.
      */
-    public synchronized @Nullable String reserveCopy(long copyId, long groupId, long nowNanos) {
+    public synchronized @Nullable String reserveCopy(long copyId, long groupId, long minBytes, long nowNanos) {
         update(nowNanos);
         ReplicaAccount account = accounts.get(groupId);
-        long bytes = account == null ? 0 : account.usage.getSnapshotBytes();
+        long bytes = Math.max(minBytes, account == null ? 0 : account.usage.getSnapshotBytes());
         if (bytes > Math.min(plan.getLimitBytes() - plan.getUsedBytes(), plan.getSpareBytes())) {
             return ResourceBudget.describeRefusal(MEMORY, nodeName, plan.getUsedBytes(), plan.getLimitBytes())
                     + ", required=" + bytes;

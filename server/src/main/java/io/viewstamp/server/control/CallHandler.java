@@ -2,6 +2,8 @@ package io.viewstamp.server.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.viewstamp.protocol.SetAsideReplica;
+import java.util.List;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
@@ -36,6 +38,7 @@ final class CallHandler {
     private final CatalogHost catalogHost;
     private final GroupSuspensions suspensions;
     private final KeyExporter exporter;
+    private final SetAsideReplicas setAsideReplicas;
 
     CallHandler(
             ControlContext context,
@@ -50,6 +53,7 @@ final class CallHandler {
         this.acceptor = acceptor;
         this.starter = starter;
         this.catalogHost = catalogHost;
+        this.setAsideReplicas = new SetAsideReplicas(context, dataPlane);
         this.exporter = new KeyExporter(context, dataPlane, dataPlane);
     }
 
@@ -75,7 +79,18 @@ final class CallHandler {
             case CATALOG_REQUEST -> catalogHost.handle(call.getCatalogRequest()).thenApply(reply::mergeFrom);
             case SURVEY ->
                 ClusterSurvey.answer(context, dataPlane, call.getSurvey())
-                        .thenApply(survey -> reply.setSurvey(addControlState(survey)));
+                        .thenCombine(
+ call.getSurvey().getGroupIdsCount() == 0 ? setAsideReplicas.listReplicas() : completedFuture(List.<SetAsideReplica>of()),
+ (survey, setAside) -> reply.setSurvey(addControlState(survey).addAllSetAsideReplicas(setAside)));
+            case LIST_UNCOMMITTED_CHANGES ->
+                exporter.listUncommittedChanges(call.getListUncommittedChanges()).thenApply(reply::setUncommittedChanges);
+            case EXPORT_REPLICA ->
+                setAsideReplicas
+                        .getReplica(call.getExportReplica().getReplica().getGroupId())
+                        .thenCompose(replica -> exporter.exportReplicaPage(call.getExportReplica(), replica))
+                        .thenApply(reply::setExportedPage);
+            case DELETE_SET_ASIDE_GROUP_ID ->
+                setAsideReplicas.deleteReplica(call.getDeleteSetAsideGroupId()).thenApply(reply::setDone);
             case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             case DESCRIBE_GROUP_ID ->
                 exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);

@@ -284,7 +284,9 @@ public final class ClusterController implements ControlPlane {
 
         @Override
         public void onGroupChanged(GroupDescriptor descriptor) {
-            if (descriptor.deleted()) {
+            if (descriptor.replaced()) {
+                dataPlane.setGroupAside(descriptor.groupId(), descriptor.namespace());
+            } else if (descriptor.deleted()) {
                 dataPlane.deleteGroup(descriptor.groupId());
             } else {
                 dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));

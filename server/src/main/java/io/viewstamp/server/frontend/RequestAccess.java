@@ -129,7 +129,7 @@ final class RequestAccess {
                     .filter(namespace -> principal.hasRight(namespace.getName(), Right.READ))
                     .toList();
             status.clearNamespaces().addAllNamespaces(namespaces);
-            status.getNodesBuilderList().forEach(NodeStatus.Builder::clearBusiestClients);
+            status.getNodesBuilderList().forEach(node -> node.clearBusiestClients().clearSetAsideReplicas());
         }
     }
 

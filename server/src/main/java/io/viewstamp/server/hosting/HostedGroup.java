@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Checkpoints;
@@ -178,6 +179,34 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     }
 
     void delete() {
+        stopPermanently();
+        storage.delete();
+    }
+
+    /** Stops the replica as {@link #delete} does, but keeps its data. Returns null if it has none. */
+    @Nullable
+    SetAsideGroup setAside(String namespace) {
+        HostedReplica hosted = describe();
+        StoredReplica stored = log.getStoredState();
+        if (hosted == null || stored == null || stored.getOpNumber() == 0) {
+            delete();
+            return null;
+        }
+        stopPermanently();
+        return SetAsideGroup.create(
+                context,
+                storage,
+                stored,
+                SetAsideReplica.newBuilder()
+                        .setGroupId(groupId)
+                        .setNamespace(namespace)
+                        .setEpoch(hosted.report().configuration().epoch())
+                        .setOpNumber(stored.getOpNumber())
+                        .setSizeBytes(hosted.copyBytes())
+                        .build());
+    }
+
+    private void stopPermanently() {
         callLoadedService(GroupService::stopServing);
         callLoadedService(GroupService::stopReads);
         deleted = true;
@@ -185,7 +214,6 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         requests.abortAll("group " + groupId + " is deleted");
         checkpoints.releaseReservations();
         budget.close();
-        storage.delete();
     }
 
     private void closeReplica() {

@@ -1,5 +1,8 @@
 package io.viewstamp.server.hosting;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Request;
@@ -330,16 +333,27 @@ public final class LocalDataPlane implements DataPlane {
 
     @Override
     public void collectReports(Consumer<List<HostedReplica>> callback) {
-        List<HostedReplica> replicas = new ArrayList<>();
+        collectFromLoops(ReplicaLoop::describeReplicas, HostedReplica::groupId, callback);
+    }
+
+    @Override
+    public void collectSetAsideReplicas(Consumer<List<SetAsideReplica>> callback) {
+        collectFromLoops(ReplicaLoop::describeSetAsideGroups, SetAsideReplica::getGroupId, callback);
+    }
+
+    /** Passes the items of all replica loops to {@code callback}, ordered by group id. */
+    private <T> void collectFromLoops(
+            Function<ReplicaLoop, List<T>> describer, ToLongFunction<T> groupIdGetter, Consumer<List<T>> callback) {
+        List<T> items = new ArrayList<>();
         AtomicInteger remainingCount = new AtomicInteger(replicaLoops.size());
         for (ReplicaLoop replicaLoop : replicaLoops) {
             controlLoop.post(replicaLoop.getLoop(), () -> {
-                List<HostedReplica> described = replicaLoop.describeReplicas();
+                List<T> described = describer.apply(replicaLoop);
                 replicaLoop.getLoop().post(controlLoop, () -> {
-                    replicas.addAll(described);
+                    items.addAll(described);
                     if (remainingCount.decrementAndGet() == 0) {
-                        replicas.sort(Comparator.comparingLong(HostedReplica::groupId));
-                        callback.accept(replicas);
+                        items.sort(Comparator.comparingLong(groupIdGetter));
+                        callback.accept(items);
                     }
                 });
             });
@@ -347,14 +361,28 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void copyState(long groupId, Consumer<@Nullable GroupService> callback) {
+    public void setGroupAside(long groupId, String namespace) {
+        context.routes().markDeleted(groupId);
+        postToOwner(groupId, owner -> owner.setGroupAside(groupId, namespace));
+    }
+
+    @Override
+    public void deleteSetAsideGroup(long groupId, Runnable onDurable) {
+        postToOwner(groupId, owner -> owner.deleteSetAsideGroup(groupId, () -> owner.getLoop().post(controlLoop, onDurable)));
+    }
+
+    @Override
+    public void copyState(long groupId, LogExecutor executor, Consumer<@Nullable GroupService> callback) {
         Consumer<@Nullable GroupService> respond = copy -> controlLoop.execute(() -> callback.accept(copy));
         postToOwner(groupId, owner -> {
             HostedGroup group = owner.findGroup(groupId);
-            if (group == null || !group.isRunning() || group.getState().isLoading()) {
+            SetAsideGroup setAside = owner.findSetAsideGroup(groupId);
+            if (setAside != null) {
+                setAside.loadState(respond);
+            } else if (group == null || !group.isRunning() || group.getState().isLoading()) {
                 respond.accept(null);
             } else {
-                StateCopy.start(group, group.getState(), owner.getLoop(), context.blockingExecutor(), respond);
+                StateCopy.start(group, executor, group.getState(), owner.getLoop(), context.blockingExecutor(), respond);
             }
         });
     }

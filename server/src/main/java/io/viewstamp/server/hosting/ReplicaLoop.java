@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -53,6 +54,7 @@ public final class ReplicaLoop implements GroupOwner {
     private final PeerHealth peers = new PeerHealth();
     private final LoopResources resources;
     private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<SetAsideGroup> setAsideGroups = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet deletedGroupIds = new LongOpenHashSet();
     private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
 
@@ -141,19 +143,27 @@ public final class ReplicaLoop implements GroupOwner {
     }
 
     public void restartGroup(StoredGroup stored) {
-        Objects.requireNonNull(tryAddGroup(stored.groupId()))
-                .restart(new StoredReplica(
-                        StoredReplica.Condition.valueOf(stored.condition().name()),
-                        stored.metadata(),
-                        stored.checkpointOpNumber(),
-                        stored.entries(),
-                        stored.commitNumber()));
+        long groupId = stored.groupId();
+        StoredReplica replica = new StoredReplica(
+                StoredReplica.Condition.valueOf(stored.condition().name()),
+                stored.metadata(),
+                stored.checkpointOpNumber(),
+                stored.entries(),
+                stored.commitNumber());
+        if (SetAsideGroup.isSetAside(replica)) {
+            deletedGroupIds.add(groupId);
+            setAsideGroups.put(groupId, SetAsideGroup.restore(context, context.storage().openGroup(groupId, loop), replica));
+        } else {
+            Objects.requireNonNull(tryAddGroup(groupId)).restart(replica);
+        }
     }
 
     public void requestRewrite(long groupId) {
         HostedGroup group = groups.get(groupId);
         if (group != null) {
             group.getLog().requestRewrite();
+        } else if (setAsideGroups.containsKey(groupId)) {
+            setAsideGroups.get(groupId).rewriteLog();
         }
     }
 
@@ -168,6 +178,33 @@ public final class ReplicaLoop implements GroupOwner {
         if (group != null) {
             group.delete();
         }
+    }
+
+    void setGroupAside(long groupId, String namespace) {
+        deletedGroupIds.add(groupId);
+        HostedGroup group = groups.remove(groupId);
+        SetAsideGroup kept = group == null ? null : group.setAside(namespace);
+        if (kept != null) {
+            setAsideGroups.put(groupId, kept);
+        }
+    }
+
+    @Nullable
+    SetAsideGroup findSetAsideGroup(long groupId) {
+        return setAsideGroups.get(groupId);
+    }
+
+    void deleteSetAsideGroup(long groupId, Runnable onDurable) {
+        SetAsideGroup group = setAsideGroups.remove(groupId);
+        if (group == null) {
+            onDurable.run();
+        } else {
+            durability.await(group.delete(), _ -> onDurable.run());
+        }
+    }
+
+    List<SetAsideReplica> describeSetAsideGroups() {
+        return setAsideGroups.values().stream().map(SetAsideGroup::getDescription).toList();
     }
 
     List<HostedReplica> describeReplicas() {

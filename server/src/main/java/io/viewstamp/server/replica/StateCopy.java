@@ -1,5 +1,7 @@
 package io.viewstamp.server.replica;
 
+import io.viewstamp.server.api.LocalGroups.LogExecutor;
+import java.util.NavigableMap;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
@@ -20,17 +22,18 @@ public final class StateCopy {
     /** Called on the group's loop. {@code callback} runs on {@code executor}, with null after a failure. */
     public static void start(
             ReplicaRunner runner,
+            LogExecutor logExecutor,
             HostedState state,
             Loop loop,
             Executor executor,
             Consumer<@Nullable GroupService> callback) {
         runner.callReplica(replica -> {
             GroupService service = state.getService();
-            Map<Long, byte[]> commands = replica.getUncommittedCommands();
+            NavigableMap<Long, byte[]> commands = replica.getUncommittedCommands();
             service.runAfterApplied(() -> {
                 Snapshot snapshot = service.takeSnapshot();
                 executor.execute(() -> {
-                    GroupService copy = build(runner.getGroupId(), state.getServiceFactory(), snapshot, commands);
+                    GroupService copy = build(runner.getGroupId(), state.getServiceFactory(), snapshot, loaded -> logExecutor.executeCommands(loaded, commands));
                     loop.execute(snapshot::release);
                     callback.accept(copy);
                 });
@@ -57,17 +60,12 @@ public final class StateCopy {
     }
 
     private static @Nullable GroupService build(
-            long groupId, ServiceFactory services, Snapshot snapshot, Map<Long, byte[]> commands) {
+            long groupId, ServiceFactory services, Snapshot snapshot, Consumer<GroupService> finisher) {
         try {
             ChunkQueue content = new ChunkQueue();
             snapshot.writeTo(content);
             GroupService copy = services.loadService(content.openInput(), _ -> true);
-            commands.forEach((opNumber, command) -> {
-                boolean isApplied = false;
-                while (!isApplied) {
-                    isApplied = copy.applyStep(opNumber, command);
-                }
-            });
+            finisher.accept(copy);
             return copy;
         } catch (IOException | RuntimeException e) {
             LOG.error("Cannot copy the state of group {}", groupId, e);

@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.serving;
 
+import io.viewstamp.statemachine.keys.KeyDifferences;
+import io.viewstamp.statemachine.keys.KeyTree;
+import io.viewstamp.protocol.UncommittedChanges;
+import java.util.SortedMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -307,6 +311,15 @@ public final class NamespaceService implements GroupService {
     @Override
     public long discardKeysBefore(ByteString endKey) {
         return state.keys.discardRecordsBefore(endKey);
+    }
+
+    @Override
+    public UncommittedChanges applyAndListChanges(SortedMap<Long, byte[]> commandsByOpNumber) {
+        KeyTree previous = state.keys.takeSnapshot();
+        applyAll(commandsByOpNumber);
+        UncommittedChanges changes = KeyDifferences.listChanges(previous, state.keys.tree);
+        state.keys.releaseSnapshot(previous);
+        return changes;
     }
 
     @Override

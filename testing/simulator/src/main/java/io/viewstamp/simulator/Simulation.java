@@ -1,5 +1,6 @@
 package io.viewstamp.simulator;
 
+import io.viewstamp.simulator.cluster.SupersededDisk;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.simulator.cluster.Cluster;
@@ -140,6 +141,9 @@ public final class Simulation {
         if (drawPhase(OptionalPhase.OBSOLETE_DECLARATION)) {
             checkObsoleteDeclaration();
         }
+        if (drawPhase(OptionalPhase.SUPERSEDED_DISK)) {
+            checkSupersededDisk();
+        }
         if (drawPhase(OptionalPhase.SLOW_DEVICES)) {
             checkProgressOnSlowDevices();
         }
@@ -214,6 +218,22 @@ public final class Simulation {
         faults.runWithRolledBackQuorum(Randomness.drawElement(random, listGroupIds()), node);
         workload.resetProgress();
         awaitProgress("return of the only holder of writes", workload::listMissingRecovery);
+    }
+
+    /** The disk that a wiped node had returns on another host. Its process must exit, and disturb no other. */
+    private void checkSupersededDisk() {
+        SupersededDisk superseded = faults.replaceOneDisk();
+        if (superseded == null) {
+            return;
+        }
+        scheduler.incrementCounter("check.superseded_disk");
+        workload.resetProgress();
+        awaitProgress("replacement of a disk", workload::listMissingRecovery);
+        scheduler.runFor(MAX_RETRANSMISSION_NANOS);
+        superseded.startNode();
+        awaitProgress("return of a superseded disk", superseded::listMissingExit);
+        workload.resetProgress();
+        awaitProgress("exit of a superseded node", workload::listMissingRecovery);
     }
 
     /** View changes, recoveries and reconfigurations end although all disks, or all links, stay slow. */

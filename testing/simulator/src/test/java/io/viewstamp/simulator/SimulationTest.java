@@ -55,6 +55,7 @@ class SimulationTest {
         "BACKLOG_OF_BACKUP, check.backlog_of_backup, 4",
         "RETURN_AFTER_DECLARED_LOSS, check.return_after_declared_loss, 4",
         "OBSOLETE_DECLARATION, check.obsolete_declaration.members_3, 20",
+        "SUPERSEDED_DISK, check.superseded_disk, 6",
         "SLOW_DEVICES, check.slow_devices, 10",
         "BUFFER_SHORTAGES, check.bulk_watch_event, 10",
         "SLOW_LOG_TRANSFER, check.slow_log_transfer, 4",

@@ -57,7 +57,7 @@ public final class AdminCall extends AnyNodeCall {
 
     @Override
     boolean changesState() {
-        return !request.hasStatus() && !request.hasListNamespaces();
+        return !request.hasStatus() && !request.hasListNamespaces() && !request.hasPreviewRecovery() && !request.hasExportReplica();
     }
 
     @Override

@@ -158,13 +158,16 @@ final class BackupFile {
         }
 
         void writeEntry(Entry entry) throws IOException {
-            KeyValue keyValue = KeyValue.newBuilder()
+            writeKeyValue(KeyValue.newBuilder()
                     .setKey(entry.key())
                     .setValue(entry.value())
                     .setCreateRevision(entry.createRevision())
                     .setModRevision(entry.modRevision())
                     .setVersion(entry.version())
-                    .build();
+                    .build());
+        }
+
+        void writeKeyValue(KeyValue keyValue) throws IOException {
             block.addKeyValues(keyValue);
             blockBytes += keyValue.getSerializedSize() + ENTRY_FRAMING_BYTES;
             progress = addEntry(progress, keyValue);

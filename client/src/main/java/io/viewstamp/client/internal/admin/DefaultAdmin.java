@@ -1,5 +1,10 @@
 package io.viewstamp.client.internal.admin;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.ReplicaName;
+import io.viewstamp.protocol.ExportedPage;
+import io.viewstamp.protocol.ExportReplicaRequest;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
@@ -117,6 +122,25 @@ public final class DefaultAdmin implements Admin {
                 .setNamespace(namespace.getName())
                 .setSuccessorDelayMillis(successorDelayMillis)
                 .build();
+    }
+
+    @Override
+    public BackupProgress exportSetAsideReplica(
+            String node, long groupId, OutputStream output, Consumer<BackupProgress> progress) throws IOException {
+        ExportReplicaRequest.Builder request = ExportReplicaRequest.newBuilder()
+                .setReplica(ReplicaName.newBuilder().setNode(node).setGroupId(groupId))
+                .setExportId(ThreadLocalRandom.current().nextLong());
+        ExportedPage page = call(AdminRequest.newBuilder().setExportReplica(request)).getExportedPage();
+        BackupFile.Writer writer = new BackupFile.Writer(output, page.getRevision(), page.getSource());
+        while (page.getKeys().getKeyValuesCount() > 0) {
+            for (KeyValue keyValue : page.getKeys().getKeyValuesList()) {
+                writer.writeKeyValue(keyValue);
+                request.setFromKey(keyValue.getKey().concat(ByteString.copyFrom(new byte[1])));
+            }
+            progress.accept(writer.getProgress());
+            page = call(AdminRequest.newBuilder().setExportReplica(request)).getExportedPage();
+        }
+        return writer.finish();
     }
 
     @Override

@@ -2,6 +2,9 @@ package io.viewstamp.server.control.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.viewstamp.server.control.catalog.RecoveryPreviews;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.AdminRequest;
@@ -44,6 +47,7 @@ import java.util.function.Supplier;
 public final class RequestHandler {
     private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(1);
+    private static final long NODE_CALL_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_RUNNING_REQUESTS = 8_192;
 
     private final ControlContext context;
@@ -144,6 +148,14 @@ public final class RequestHandler {
             }
             case FINISH_RESTORE -> respondRoute(finishRestore(request, deadlineNanos));
             case FORCE_RECOVERY -> forceRecovery(request, deadlineNanos);
+            case PREVIEW_RECOVERY -> previewRecovery(request.getPreviewRecovery().getNamespace());
+            case EXPORT_REPLICA ->
+                callNode(request.getExportReplica().getReplica().getNode(), Call.newBuilder().setExportReplica(request.getExportReplica()))
+                        .thenApply(reply -> AdminResponse.newBuilder().setExportedPage(reply.getExportedPage()).build());
+            case DELETE_SET_ASIDE_REPLICA -> {
+                ReplicaName replica = request.getDeleteSetAsideReplica();
+                yield respondDone(callNode(replica.getNode(), Call.newBuilder().setDeleteSetAsideGroupId(replica.getGroupId())));
+            }
             case RESIZE_NAMESPACE -> {
                 ResizeNamespaceRequest resize = request.getResizeNamespace();
                 Arguments.checkReplicaCount(resize.getReplicaCount());
@@ -383,11 +395,25 @@ public final class RequestHandler {
         Arguments.checkNamespace(namespace);
         return catalogRecovery
                 .recoverIfLost(deadlineNanos)
+                .thenRun(() -> RecoveryPreviews.checkSupported(context, request.getRecoveryChoice()))
                 .thenCompose(_ -> runOnName(
                         request,
                         namespace,
                         deadlineNanos,
                         bound -> respondRoute(catalog.callForGroup(bound, deadlineNanos))));
+    }
+
+    private CompletableFuture<AdminResponse> previewRecovery(String namespace) {
+        context.requireCatalog();
+        return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())
+                .thenCompose(_ -> catalog.resolve(namespace))
+                .thenCompose(group -> RecoveryPreviews.createPreview(context, group))
+                .thenApply(preview -> AdminResponse.newBuilder().setRecoveryPreview(preview).build());
+    }
+
+    private CompletableFuture<Reply> callNode(String node, Call.Builder call) {
+        context.requireCatalog();
+        return context.rpc().call(context.requireMember(node).name(), call, NODE_CALL_TIMEOUT_MILLIS);
     }
 
     private static CompletableFuture<AdminResponse> respondDone(CompletableFuture<?> workflow) {

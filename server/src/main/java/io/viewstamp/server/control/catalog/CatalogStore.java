@@ -2,6 +2,8 @@ package io.viewstamp.server.control.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.UnaryOperator;
+import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.ActivateRequest;
@@ -41,6 +43,7 @@ final class CatalogStore {
     private static final String NAMESPACE_PREFIX = "namespace/";
     // One key for each aborted, deleted or replaced group, so that a later primary can repeat the announcement.
     private static final String DELETED_GROUP_PREFIX = "deleted-group/";
+    private static final String REPLACED_GROUP_PREFIX = "replaced-group/";
     private static final ByteString NEXT_GROUP_ID_KEY = ByteString.copyFromUtf8("next-group-id");
     // Present once a rebuilt catalog has a record for every group of the earlier ones.
     private static final ByteString INVENTORY_KEY = ByteString.copyFromUtf8("inventory-complete");
@@ -149,7 +152,19 @@ final class CatalogStore {
                     .setKey(ByteString.copyFromUtf8(DELETED_GROUP_PREFIX + groupId))
                     .setValue(ByteString.copyFromUtf8(namespace));
         }
+        long previousId = expected.record().getActive().getGroupId();
+        // Only a forced recovery replaces one active group with another.
+        boolean isReplacement = record.hasActive() && droppedIds.contains(previousId);
+        if (isReplacement) {
+            txn.addSuccessBuilder()
+                    .getPutBuilder()
+                    .setKey(ByteString.copyFromUtf8(REPLACED_GROUP_PREFIX + previousId))
+                    .setValue(ByteString.copyFromUtf8(namespace));
+        }
         return commit(txn).thenApply(revision -> {
+            if (isReplacement) {
+                announceReplacement(previousId, namespace);
+            }
             droppedIds.forEach(groupId -> announceDeletion(groupId, namespace));
             return new Entry(namespace, record, revision);
         });
@@ -193,19 +208,31 @@ final class CatalogStore {
 
     /** Repeats the announcements that an earlier primary may not have sent. */
     CompletableFuture<Empty> announceDeletions() {
+        return scanGroups(REPLACED_GROUP_PREFIX, this::announceReplacement)
+                .thenCompose(_ -> scanGroups(DELETED_GROUP_PREFIX, this::announceDeletion));
+    }
+
+    private CompletableFuture<Empty> scanGroups(String prefix, BiConsumer<Long, String> consumer) {
         return scanPrefix(
-                DELETED_GROUP_PREFIX,
-                keyValue -> announceDeletion(
-                        Long.parseLong(keyValue.getKey().toStringUtf8().substring(DELETED_GROUP_PREFIX.length())),
+                prefix,
+                keyValue -> consumer.accept(
+                        Long.parseLong(keyValue.getKey().toStringUtf8().substring(prefix.length())),
                         keyValue.getValue().toStringUtf8()));
     }
 
     void announceDeletion(long groupId, String namespace) {
+        announceEnd(groupId, namespace, GroupDescriptor::toDeleted);
+    }
+
+    private void announceReplacement(long groupId, String namespace) {
+        announceEnd(groupId, namespace, GroupDescriptor::toReplaced);
+    }
+
+    private void announceEnd(long groupId, String namespace, UnaryOperator<GroupDescriptor> change) {
         GroupDescriptor known = context.directory().findDescriptor(groupId);
         if (known == null || !known.deleted()) {
             context.directory()
-                    .publishDescriptor(
-                            known == null ? Descriptors.createDeleted(groupId, namespace) : known.toDeleted());
+                    .publishDescriptor(change.apply(known == null ? Descriptors.createDeleted(groupId, namespace) : known));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.viewstamp.server.control.catalog;
 
+import io.viewstamp.protocol.SurvivingLog;
+import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
@@ -51,12 +53,15 @@ final class ForcedRecovery {
     private final GroupStarter starter;
     private final CatalogInventory inventory;
 
-    /** @param info describes the committed part of the log only */
+    /**
+     * @param commitNumber the highest of any replica, all of whose committed entries this log contains
+     * @param info describes the part of the log that this replica has executed
+     */
     private record Survivor(
-            String node, long epoch, long lastNormalView, long opNumber, NamespaceInfo info, long copyBytes) {
+            String node, long epoch, long lastNormalView, long commitNumber, long opNumber, NamespaceInfo info, long copyBytes) {
         /** The size is an estimate, which can change without any write. */
         Survivor clearSize() {
-            return new Survivor(node, epoch, lastNormalView, opNumber, info, 0);
+            return new Survivor(node, epoch, lastNormalView, commitNumber, opNumber, info, 0);
         }
     }
 
@@ -121,12 +126,13 @@ final class ForcedRecovery {
                     inventory.checkReplaceable(oldGroup);
                     // A stalled member could not store the fence.
                     survey.requireNoStall(oldGroup.members());
-                    return findSurvivor(oldGroup, survey)
+                    return findSurvivor(context, oldGroup, survey)
                             .thenCompose(survivor -> describeSurvivor(survivor, survey.getReplicas(oldGroup.groupId()))
                                     .thenApply(info -> new Source(survivor, info)));
                 })
                 .thenCompose(source -> {
                     Optional<Survivor> survivor = source.survivor();
+                    RecoveryPreviews.checkChoice(context, request.getRecoveryChoice(), describePosition(oldGroup, survivor));
                     NamespaceInfo info = source.info();
                     long quotaBytes = info.getQuotaBytes() > 0
                             ? info.getQuotaBytes()
@@ -144,7 +150,7 @@ final class ForcedRecovery {
                                     requestToken,
                                     quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
                             .thenCompose(started -> lifecycle.abortOnFailure(
-                                    started, copySurvivor(oldGroup, survivor, started, grantDelayMillis)))
+                                    started, copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started, grantDelayMillis)))
                             .thenCompose(filled -> {
                                 LOG.warn(
                                         "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
@@ -162,8 +168,21 @@ final class ForcedRecovery {
                 });
     }
 
+    static CompletableFuture<SurvivingLog> findSurvivingLog(
+            ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+        survey.requireNoStall(group.members());
+        return findSurvivor(context, group, survey).thenApply(survivor -> describePosition(group, survivor));
+    }
+
+    private static SurvivingLog describePosition(GroupDescriptor group, Optional<Survivor> survivor) {
+        SurvivingLog.Builder log = SurvivingLog.newBuilder().setGroupId(group.groupId());
+        survivor.ifPresent(found ->
+                log.setNode(found.node()).setCommitNumber(found.commitNumber()).setOpNumber(found.opNumber()));
+        return log.build();
+    }
+
     /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
-    private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group, ClusterSurvey survey) {
+    private static CompletableFuture<Optional<Survivor>> findSurvivor(ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
         checkNoPrimary(group, survey);
         return checkAbsentMembers(context, group, survey)
                 .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
@@ -224,6 +243,7 @@ final class ForcedRecovery {
                     node,
                     replica.getEpoch(),
                     replica.getLastNormalView(),
+                    replicas.values().stream().mapToLong(ReplicaState::getCommitNumber).max().orElseThrow(),
                     replica.getOpNumber(),
                     replica.getInfo(),
                     replica.getCopyBytes()));
@@ -243,18 +263,21 @@ final class ForcedRecovery {
 
     /** Copies the keys, fences the old group, and checks that it has not advanced meanwhile. */
     private CompletableFuture<Empty> copySurvivor(
-            GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started, long grantDelayMillis) {
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, RecoveryChoice choice, Entry started, long grantDelayMillis) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
         ExportKeys.Builder export =
                 ExportKeys.newBuilder().setGroupId(oldGroup.groupId()).setTargetGroupId(pending.getGroupId());
+        if (choice.getDropUncommitted()) {
+            survivor.ifPresent(source -> export.setLastOpNumber(source.commitNumber()));
+        }
         return survivor.map(source -> copyKeys(source.node(), export, target))
                 .orElseGet(Futures::completeEmpty)
                 .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
                 // Until the fence, a returning primary can renew locks without any change of its log.
                 .thenCompose(_ -> lifecycle.awaitLevelOrLocks(started, grantDelayMillis, 0))
                 .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
-                .thenCompose(survey -> findSurvivor(oldGroup, survey))
+                .thenCompose(survey -> findSurvivor(context, oldGroup, survey))
                 .thenApply(latest -> {
                     if (!latest.map(Survivor::clearSize).equals(survivor.map(Survivor::clearSize))) {
                         throw new ControlException(

@@ -1,5 +1,13 @@
 package io.viewstamp.server.control.catalog;
 
+import io.viewstamp.server.api.LocalGroups.LogExecutor;
+import java.util.concurrent.atomic.AtomicReference;
+import io.viewstamp.protocol.UncommittedChanges;
+import io.viewstamp.protocol.SurvivingLog;
+import io.viewstamp.protocol.SetAsideReplica;
+import io.viewstamp.protocol.ExportedPage;
+import io.viewstamp.protocol.ExportReplicaRequest;
+import io.viewstamp.protocol.BackupSource;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
@@ -18,7 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves the keys of a local replica to a forced recovery, page by page from one private copy of its state. */
+/** Serves the keys of a local replica to a forced recovery or an operator, page by page from one private copy of its state. */
 public final class KeyExporter {
     private static final int PAGE_BYTES = 256 * 1024;
     private static final int MAX_EXPORTS = 4;
@@ -28,6 +36,8 @@ public final class KeyExporter {
     private final LocalGroups localGroups;
     private final LocalReports reports;
     private final Map<Long, Export> exportsByTargetId = new HashMap<>();
+
+    private final Map<SurvivingLog, CompletableFuture<UncommittedChanges>> changesByLog = new HashMap<>();
 
     private static final class Export {
         final CompletableFuture<Optional<GroupService>> state = new CompletableFuture<>();
@@ -48,9 +58,30 @@ public final class KeyExporter {
 
     /** Returns the page that begins at {@code from_key}. The first request takes the copy, and an empty page ends it. */
     public CompletableFuture<ImportRequest> exportPage(ExportKeys request) {
+        return readPage(request, 0).thenApply(ExportedPage::getKeys);
+    }
+
+    /** As {@link #exportPage}, for an operator's backup of {@code replica}. */
+    public CompletableFuture<ExportedPage> exportReplicaPage(ExportReplicaRequest request, SetAsideReplica replica) {
+        return readPage(
+                        ExportKeys.newBuilder()
+                                .setGroupId(replica.getGroupId())
+                                .setTargetGroupId(request.getExportId())
+                                .setFromKey(request.getFromKey())
+                                .build(),
+                        replica.getSizeBytes())
+                .thenApply(page -> page.toBuilder()
+                        .setSource(page.getSource().toBuilder()
+                                .setClusterId(context.directory().getClusterId())
+                                .setNamespace(replica.getNamespace()))
+                        .build());
+    }
+
+    private CompletableFuture<ExportedPage> readPage(ExportKeys request, long minCopyBytes) {
         long targetId = request.getTargetGroupId();
         if (request.getFromKey().isEmpty() && !exportsByTargetId.containsKey(targetId)) {
-            startExport(request);
+            long lastOpNumber = request.hasLastOpNumber() ? request.getLastOpNumber() : Long.MAX_VALUE;
+            startExport(request, minCopyBytes, (copy, commands) -> copy.applyAll(commands.headMap(lastOpNumber, true)));
         }
         Export export = exportsByTargetId.get(targetId);
         if (export == null) {
@@ -71,7 +102,12 @@ public final class KeyExporter {
             if (page.isEmpty()) {
                 releaseExport(targetId);
             }
-            return ImportRequest.newBuilder().addAllKeyValues(page).build();
+            NamespaceInfo info = copy.getInfo();
+            return ExportedPage.newBuilder()
+                    .setKeys(ImportRequest.newBuilder().addAllKeyValues(page))
+                    .setRevision(info.getRevision())
+                    .setSource(BackupSource.newBuilder().setSuccessorDelayMillis(info.getSuccessorDelayMillis()))
+                    .build();
         });
     }
 
@@ -82,7 +118,7 @@ public final class KeyExporter {
             startExport(ExportKeys.newBuilder()
                     .setGroupId(groupId)
                     .setTargetGroupId(groupId)
-                    .build());
+                    .build(), 0, GroupService::applyAll);
         }
         Export export = Objects.requireNonNull(exportsByTargetId.get(groupId));
         return export.state.thenApply(state -> {
@@ -92,7 +128,36 @@ public final class KeyExporter {
         });
     }
 
-    private void startExport(ExportKeys request) {
+    /** Lists what the entries after the commit number of {@code log} change. A repeated call shares a copy that is being built. */
+    public CompletableFuture<UncommittedChanges> listUncommittedChanges(SurvivingLog log) {
+        CompletableFuture<UncommittedChanges> running = changesByLog.get(log);
+        if (running != null) {
+            return running;
+        }
+        long copyId = context.scheduler().getRandom().nextLong();
+        AtomicReference<UncommittedChanges> changes = new AtomicReference<>();
+        reserveCopy(copyId, log.getGroupId(), 0);
+        CompletableFuture<UncommittedChanges> result = new CompletableFuture<>();
+        changesByLog.put(log, result);
+        localGroups.copyState(
+                log.getGroupId(),
+                (copy, commands) -> {
+                    copy.applyAll(commands.headMap(log.getCommitNumber(), true));
+                    changes.set(copy.applyAndListChanges(commands.tailMap(log.getCommitNumber(), false)));
+                },
+                _ -> {
+                    reports.getLedger().releaseCopy(copyId);
+                    changesByLog.remove(log);
+                    if (changes.get() == null) {
+                        result.completeExceptionally(createFailure("has no loaded replica of group " + log.getGroupId()));
+                    } else {
+                        result.complete(changes.get());
+                    }
+                });
+        return result;
+    }
+
+    private void startExport(ExportKeys request, long minCopyBytes, LogExecutor executor) {
         // A group has one recovery at a time, so an export for another target has been aborted.
         Map.copyOf(exportsByTargetId).forEach((targetId, previous) -> {
             if (previous.groupId == request.getGroupId()) {
@@ -102,20 +167,22 @@ public final class KeyExporter {
         if (exportsByTargetId.size() >= MAX_EXPORTS) {
             throw createFailure("already has " + MAX_EXPORTS + " exports in progress");
         }
+        reserveCopy(request.getTargetGroupId(), request.getGroupId(), minCopyBytes);
+        Export export = new Export(request.getGroupId());
+        exportsByTargetId.put(request.getTargetGroupId(), export);
+        localGroups.copyState(
+                request.getGroupId(), executor, state -> export.state.complete(Optional.ofNullable(state)));
+    }
+
+    private void reserveCopy(long copyId, long groupId, long minBytes) {
         String shortage = reports.getLedger()
-                .reserveCopy(
-                        request.getTargetGroupId(),
-                        request.getGroupId(),
-                        context.scheduler().getNanoTime());
+                .reserveCopy(copyId, groupId, minBytes, context.scheduler().getNanoTime());
         if (shortage != null) {
             throw new ControlException(
                     FailureCode.QUOTA_EXCEEDED,
-                    "a forced recovery cannot copy the surviving replica: " + shortage
+                    "cannot copy the replica of group " + groupId + ": " + shortage
                             + "; delete keys of other namespaces, or restart the node with a larger -Xmx");
         }
-        Export export = new Export(request.getGroupId());
-        exportsByTargetId.put(request.getTargetGroupId(), export);
-        localGroups.copyState(request.getGroupId(), state -> export.state.complete(Optional.ofNullable(state)));
     }
 
     private void releaseIfIdle(long targetId, int pageCount) {

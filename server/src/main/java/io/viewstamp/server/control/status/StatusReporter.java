@@ -163,7 +163,7 @@ public final class StatusReporter {
         if (!group.isCatalog()) {
             for (GroupDescriptor earlier : context.directory().getEarlierGroups(group)) {
                 notices.add("also has the earlier group " + earlier.groupId() + " on " + earlier.members()
-                        + ", which keeps its data until the namespace is deleted");
+                        + ", which keeps its data until the namespace is deleted; see: viewstamp set-aside list");
             }
         } else if (!survey.getAwaitedNodes().isEmpty()) {
             notices.add(describeAwaitedNodes(survey.getAwaitedNodes()));
@@ -190,6 +190,8 @@ public final class StatusReporter {
                 .setFeatureLevel(member.featureLevel())
                 .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))
+                .addAllSetAsideReplicas(reply.getSetAsideReplicasList())
+                .setDiskId(reply.getDiskId())
                 .addAllResources(reply.getResourcesList())
                 .addAllBusiestClients(reply.getBusiestClientsList())
                 .setReplicaCount(member.replicaCount())

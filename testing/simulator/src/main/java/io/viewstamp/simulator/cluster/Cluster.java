@@ -37,6 +37,9 @@ public final class Cluster {
         }
         NodeOptions options = createOptions(random);
         Duration replacementTimeout = Duration.ofMillis(drawLogUniform(random, 1000, 30_000));
+        Duration removalTimeout = drawPercent(random, 30)
+                ? Duration.ofMillis(drawLogUniform(random, 1000, 30_000))
+                : NodeIdentity.DEFAULT_REMOVAL_TIMEOUT;
         int zoneCount = drawPercent(random, 50) ? 1 : 3;
         machines = IntStream.range(0, nodeNames.size())
                 .mapToObj(index -> new NodeIdentity(
@@ -44,7 +47,7 @@ public final class Cluster {
                         SimulatedNetwork.getAddress(nodeNames.get(index)),
                         "zone" + index % zoneCount,
                         listAddresses(),
-                        replacementTimeout))
+                        replacementTimeout).withRemovalTimeout(removalTimeout))
                 .map(identity -> new Machine(
                         this,
                         identity,
@@ -53,7 +56,7 @@ public final class Cluster {
                                 : options,
                         random.split()))
                 .toList();
-        scheduler.printTrace("nodes=" + nodeNames + " replacementTimeout=" + replacementTimeout + " " + options);
+        scheduler.printTrace("nodes=" + nodeNames + " replacementTimeout=" + replacementTimeout + " removalTimeout=" + removalTimeout + " " + options);
     }
 
     private static NodeOptions createOptions(SplittableRandom random) {

@@ -285,6 +285,18 @@ public final class FaultInjector {
         return lost.getName();
     }
 
+    /** Restarts one node with an empty disk, and returns the earlier one, or null if the loss would exceed f. */
+    public @Nullable SupersededDisk replaceOneDisk() {
+        Machine machine = drawLostMachine();
+        if (machine == null) {
+            return null;
+        }
+        machine.stop(true, drawMillisAsNanos(random, 20, 2000));
+        SupersededDisk superseded = new SupersededDisk(cluster, machine.getName(), machine.getDisk().createBackup(), random.split());
+        machine.getDisk().wipe();
+        return superseded;
+    }
+
     private @Nullable Machine drawLostMachine() {
         Machine lost = drawElement(random, cluster.getMachines());
         return lost.isRunning() && cluster.getMonitor().getLossBudget().tryAddLoss(lost.getName(), groupsMayShrink)

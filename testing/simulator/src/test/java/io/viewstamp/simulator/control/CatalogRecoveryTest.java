@@ -61,6 +61,9 @@ class CatalogRecoveryTest {
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.UNAVAILABLE);
+        String member = cluster.listSetAsideNodes("n5", earlierGroupId).getFirst();
+        assertThat(cluster.exportReplica("n5", member, earlierGroupId)).containsEntry("key", "value");
+        cluster.runExpectingFailure("n5", Requests.deleteSetAsideReplica(member, earlierGroupId), FailureCode.FAILED_PRECONDITION);
         cluster.run("n5", Requests.delete("orders"));
         cluster.runForMillis(2_000);
         assertThat(cluster.resolve("n3", "orders").getFailure().getCode()).isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
@@ -120,17 +123,24 @@ class CatalogRecoveryTest {
 
     @Test
     void obsoleteGroupIsNotReplacedWhileOneOtherNodeIsAbsent() {
-        assertWriteSurvivesOnAbsentNodes("n3", "n6");
+        long groupId = attemptRecoveryFromObsoleteMember("n3", "n6");
+
+        assertThat(cluster.getStatus("n5", "orders").getGroupId()).isEqualTo(groupId);
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("current");
     }
 
+    /** The survivors' disks are the same whether or not the namespace has moved, so the recovery must succeed. */
     @Test
-    @ExpectedFailure("A recovered catalog does not await nodes that joined while its survivors were down")
-    void obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor() {
-        assertWriteSurvivesOnAbsentNodes("n6", "n7");
+    void replicasOnUnknownNodesAreSetAsideAfterARecoveryFromAnObsoleteMember() {
+        long groupId = attemptRecoveryFromObsoleteMember("n6", "n7");
+
+        assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key")).containsExactly("obsolete");
+        assertThat(cluster.listSetAsideNodes("n5", groupId)).containsExactly("n5", "n6", "n7");
+        assertThat(cluster.exportReplica("n5", "n6", groupId)).containsEntry("key", "current");
     }
 
     /** The obsolete member n5 and the node n4 miss the join of n6 and n7. */
-    private void assertWriteSurvivesOnAbsentNodes(String firstNode, String secondNode) {
+    private long attemptRecoveryFromObsoleteMember(String firstNode, String secondNode) {
         long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n5"))
                 .getRoute()
                 .getGroupId();
@@ -156,8 +166,7 @@ class CatalogRecoveryTest {
 
         List.of(firstNode, secondNode).forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(20_000);
-        assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key"))
-                .containsExactly("current");
+        return groupId;
     }
 
     @Test

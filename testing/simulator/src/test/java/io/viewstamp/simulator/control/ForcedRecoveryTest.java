@@ -61,6 +61,7 @@ class ForcedRecoveryTest {
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
+        assertThat(cluster.exportReplica("n3", "n1", groupId)).containsEntry("key", "set aside");
     }
 
     @ParameterizedTest

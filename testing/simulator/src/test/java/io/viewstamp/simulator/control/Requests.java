@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.control;
 
+import io.viewstamp.protocol.ReplicaName;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
@@ -79,6 +80,14 @@ public final class Requests {
 
     static AdminRequest.Builder confirmRestart() {
         return AdminRequest.newBuilder().setConfirmRestart(Empty.getDefaultInstance());
+    }
+
+    static AdminRequest.Builder previewRecovery(String namespace) {
+        return AdminRequest.newBuilder().setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace));
+    }
+
+    static AdminRequest.Builder deleteSetAsideReplica(String node, long groupId) {
+        return AdminRequest.newBuilder().setDeleteSetAsideReplica(ReplicaName.newBuilder().setNode(node).setGroupId(groupId));
     }
 
     static AdminRequest.Builder list() {

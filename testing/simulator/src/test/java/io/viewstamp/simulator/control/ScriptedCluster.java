@@ -2,6 +2,10 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.KeyValue;
+import java.util.Map;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.AdminRequest;
@@ -332,6 +336,30 @@ public final class ScriptedCluster {
                 && status.getNodesList().stream().allMatch(node -> node.getStaleGroupIdsCount() == 0)
                 && status.hasCatalog()
                 && Groups.listGroups(status).stream().allMatch(Groups::isHealthy);
+    }
+
+    /** Returns the values of a set-aside replica of {@code node} by key, as read through {@code endpoint}. */
+    Map<String, String> exportReplica(String endpoint, String node, long groupId) {
+        AdminRequest.Builder request = AdminRequest.newBuilder();
+        request.getExportReplicaBuilder().setExportId(random.nextLong()).getReplicaBuilder().setNode(node).setGroupId(groupId);
+        Map<String, String> values = new TreeMap<>();
+        List<KeyValue> page;
+        do {
+            page = run(endpoint, request).getExportedPage().getKeys().getKeyValuesList();
+            for (KeyValue keyValue : page) {
+                values.put(keyValue.getKey().toStringUtf8(), keyValue.getValue().toStringUtf8());
+                request.getExportReplicaBuilder().setFromKey(keyValue.getKey().concat(ByteString.copyFrom(new byte[1])));
+            }
+        } while (!page.isEmpty());
+        return values;
+    }
+
+    /** Returns the nodes that have a set-aside replica of the group. */
+    List<String> listSetAsideNodes(String endpoint, long groupId) {
+        return getStatus(endpoint).getNodesList().stream()
+                .filter(node -> node.getSetAsideReplicasList().stream().anyMatch(replica -> replica.getGroupId() == groupId))
+                .map(NodeStatus::getName)
+                .toList();
     }
 
     Response resolve(String node, String namespace) {

@@ -1,0 +1,106 @@
+package io.viewstamp.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.command.Terminal;
+import io.viewstamp.cli.command.Text;
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.InvalidArgumentException;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.protocol.RecoveryChoice;
+import io.viewstamp.protocol.RecoveryPreview;
+import io.viewstamp.protocol.UncommittedChanges;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options and the prompt with which a forced recovery keeps or drops the survivor's uncommitted entries. */
+final class UncommittedEntries {
+    @Option(
+            names = "--drop-uncommitted",
+            description = "Omit the survivor's entries that are not known to be committed. Some may have been"
+                    + " acknowledged, and others reported as failed. Default: keep them.")
+    boolean isDropRequested;
+
+    @Option(names = "--dry-run", description = "Only print the survivor, and the keys that those entries change.")
+    boolean isDryRun;
+
+    /** {@code namespace} is a valid name. */
+    static RecoveryPreview fetchPreview(Admin admin, String namespace) {
+        try {
+            return admin.call(AdminRequest.newBuilder()
+                            .setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace)))
+                    .getRecoveryPreview();
+        } catch (InvalidArgumentException _) {
+            // Release 0.3.0 does not know the request.
+            return RecoveryPreview.newBuilder().addOutdatedNodes("the endpoint").build();
+        }
+    }
+
+    static List<String> describePreview(RecoveryPreview preview) {
+        List<String> lines = new ArrayList<>();
+        UncommittedChanges uncommitted = preview.getUncommitted();
+        String survivor = preview.getLog().getNode();
+        if (preview.getOutdatedNodesCount() > 0) {
+            lines.add("The uncommitted entries cannot be listed or dropped before the upgrade of "
+                    + String.join(", ", preview.getOutdatedNodesList()) + ".");
+        } else if (survivor.isEmpty()) {
+            lines.add("No member has data.");
+        } else if (uncommitted.getTotalCount() == 0) {
+            lines.add("The survivor is " + survivor + ". It has no uncommitted entry that changes a key.");
+        } else {
+            lines.add("The survivor is " + survivor + ". Its uncommitted entries change these keys; each of those"
+                    + " writes may have been acknowledged, or reported as failed:");
+            uncommitted.getChangesList().forEach(change ->
+                    lines.add((change.getIsDeletion() ? "  delete " : "  put    ") + Text.escape(change.getKey())));
+            if (uncommitted.getTotalCount() > uncommitted.getChangesCount()) {
+                lines.add("  and " + (uncommitted.getTotalCount() - uncommitted.getChangesCount()) + " more");
+            }
+        }
+        if (preview.getAbsentMembersCount() > 0) {
+            lines.add("Start the absent members " + String.join(", ", preview.getAbsentMembersList())
+                    + " again only one at a time, and while they can reach this cluster.");
+        }
+        return lines.stream().map(Text::escapeControls).toList();
+    }
+
+    static void putPreview(ObjectNode result, RecoveryPreview preview) {
+        String survivor = preview.getLog().getNode();
+        result.put("survivor", survivor.isEmpty() ? null : survivor)
+                .put("changed_key_count", preview.getOutdatedNodesCount() > 0 ? null : preview.getUncommitted().getTotalCount());
+        ArrayNode changes = result.putArray("changed_keys");
+        preview.getUncommitted().getChangesList().forEach(change ->
+                Text.putBytes(changes.addObject(), "key", change.getKey()).put("is_deletion", change.getIsDeletion()));
+        preview.getAbsentMembersList().forEach(result.putArray("absent_members")::add);
+    }
+
+    /** Prints {@code preview}, and asks for the confirmation that {@code warning} describes. */
+    RecoveryChoice confirmChoice(Terminal terminal, Confirmation confirmation, String warning, RecoveryPreview preview) {
+        describePreview(preview).forEach(terminal.error()::println);
+        if (preview.getOutdatedNodesCount() > 0) {
+            if (isDropRequested) {
+                throw new CommandException(ExitCode.NEGATIVE, "--drop-uncommitted needs that upgrade; nothing was changed");
+            }
+            confirmation.require(terminal, warning);
+            return RecoveryChoice.getDefaultInstance();
+        }
+        RecoveryChoice.Builder choice = RecoveryChoice.newBuilder().setDropUncommitted(isDropRequested);
+        if (confirmation.confirmed && !isDropRequested) {
+            // Nobody has decided on the basis of this log.
+            return choice.build();
+        }
+        if (isDropRequested || preview.getUncommitted().getTotalCount() == 0) {
+            confirmation.require(terminal, warning);
+        } else {
+            String answer = Confirmation.readAnswer(terminal, warning + " Continue, and keep (y) or drop (d) these changes? [y/d/N]");
+            choice.setDropUncommitted(answer.matches("(?i)d|drop"));
+            if (!choice.getDropUncommitted() && !Confirmation.isYes(answer)) {
+                throw Confirmation.createRefusal();
+            }
+        }
+        return choice.setExpectedLog(preview.getLog()).build();
+    }
+}

@@ -1,0 +1,85 @@
+package io.viewstamp.server.control.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.Member;
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.RecoveryChoice;
+import io.viewstamp.protocol.RecoveryPreview;
+import io.viewstamp.protocol.SurvivingLog;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.status.ClusterSurvey;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Shows an operator which keys the uncommitted entries of a survivor change. A log does not tell whether such an entry was
+ * acknowledged or its client was told that it had failed, so only the operator can decide whether to keep it.
+ */
+public final class RecoveryPreviews {
+    private static final long COPY_TIMEOUT_MILLIS = 20_000;
+
+    private RecoveryPreviews() {}
+
+    /** Runs on any node, and needs no catalog. */
+    public static CompletableFuture<RecoveryPreview> createPreview(ControlContext context, GroupDescriptor group) {
+        List<Long> groupIds = List.of(group.groupId());
+        return ClusterSurvey.collect(context, groupIds)
+                // A primary that has just lost its majority takes a moment to step down.
+                .thenCompose(survey -> survey.getReplicas(group.groupId()).values().stream().anyMatch(ReplicaState::getServing)
+                        ? ForcedRecovery.checkNotServing(context, group).thenCompose(_ -> ClusterSurvey.collect(context, groupIds))
+                        : completedFuture(survey))
+                .thenCompose(survey -> ForcedRecovery.findSurvivingLog(context, group, survey)
+                        .thenCompose(log -> describeLog(context, group, survey, log)));
+    }
+
+    private static CompletableFuture<RecoveryPreview> describeLog(
+            ControlContext context, GroupDescriptor group, ClusterSurvey survey, SurvivingLog log) {
+        RecoveryPreview.Builder preview =
+                RecoveryPreview.newBuilder().setLog(log).addAllOutdatedNodes(listOutdatedNodes(context));
+        group.members().stream().filter(member -> !survey.hasReplied(member)).forEach(preview::addAbsentMembers);
+        if (log.getOpNumber() <= log.getCommitNumber() || preview.getOutdatedNodesCount() > 0) {
+            return completedFuture(preview.build());
+        }
+        return context.rpc()
+                .call(log.getNode(), Call.newBuilder().setListUncommittedChanges(log), COPY_TIMEOUT_MILLIS)
+                .thenApply(reply -> preview.setUncommitted(reply.getUncommittedChanges()).build());
+    }
+
+    /** Returns the possible survivors and primaries of the catalog that would ignore a {@link RecoveryChoice}. */
+    private static List<String> listOutdatedNodes(ControlContext context) {
+        return context.directory().getMembers().stream()
+                .filter(member -> member.featureLevel() < FeatureLevel.DISK_IDENTITY)
+                .map(Member::name)
+                .filter(node -> context.directory().isReachable(node)
+                        || context.requireCatalog().members().contains(node))
+                .toList();
+    }
+
+    /** Fails if a node that may take part in the recovery would ignore {@code choice}. */
+    public static void checkSupported(ControlContext context, RecoveryChoice choice) {
+        List<String> outdatedNodes = choice.equals(RecoveryChoice.getDefaultInstance()) ? List.of() : listOutdatedNodes(context);
+        if (!outdatedNodes.isEmpty()) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "the nodes " + outdatedNodes + " cannot list or drop uncommitted entries; upgrade them");
+        }
+    }
+
+    /** Fails unless the recovery continues from the log that the operator has seen. */
+    static void checkChoice(ControlContext context, RecoveryChoice choice, SurvivingLog log) {
+        checkSupported(context, choice);
+        if (choice.hasExpectedLog() && !choice.getExpectedLog().equals(log)) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "the surviving log has changed since the preview, and is now that of node " + log.getNode()
+                            + " with commit_number=" + log.getCommitNumber() + " and op_number=" + log.getOpNumber()
+                            + "; repeat the command");
+        }
+    }
+}

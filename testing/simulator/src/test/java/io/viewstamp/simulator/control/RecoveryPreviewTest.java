@@ -1,0 +1,100 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.RecoveryChoice;
+import io.viewstamp.protocol.RecoveryPreview;
+import io.viewstamp.server.api.NodeOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The primary n4 logs writes behind a partition, which never commit. Then the other members die. */
+class RecoveryPreviewTest {
+    private ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+    private long groupId;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listedChangesAreKeptOrDropped(boolean dropsUncommitted) {
+        loseGroupWithUncommittedWrites();
+
+        RecoveryPreview preview = fetchPreview();
+        assertThat(preview.getLog().getNode()).isEqualTo("n4");
+        assertThat(preview.getAbsentMembersList()).containsExactlyInAnyOrder("n5", "n6");
+        assertThat(preview.getUncommitted().getChangesList())
+                .map(change -> (change.getIsDeletion() ? "-" : "+") + change.getKey().toStringUtf8())
+                .containsExactly("+created", "-deleted", "+overwritten");
+
+        long successorId = cluster.run("n1", createRecovery(preview, dropsUncommitted)).getRoute().getGroupId();
+
+        assertThat(cluster.getValues(successorId, "unchanged")).containsExactly("committed");
+        assertThat(cluster.getValues(successorId, "overwritten")).containsExactly(dropsUncommitted ? "committed" : "uncommitted");
+        assertThat(cluster.getValues(successorId, "created")).hasSize(dropsUncommitted ? 0 : 1);
+        assertThat(cluster.getValues(successorId, "deleted")).hasSize(dropsUncommitted ? 1 : 0);
+        assertThat(cluster.exportReplica("n1", "n4", groupId)).containsEntry("created", "uncommitted");
+    }
+
+    @Test
+    void recoveryIsRefusedIfItsLogIsNotThePreviewedOne() {
+        loseGroupWithUncommittedWrites();
+        RecoveryPreview preview = fetchPreview();
+        cluster.getNode("n4").kill();
+        cluster.getNode("n5").start();
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure("n1", createRecovery(preview, true), FailureCode.FAILED_PRECONDITION))
+                .contains("changed since the preview", "n5");
+    }
+
+    @Test
+    void nothingIsDroppedWhileANodeWouldIgnoreTheChoice() {
+        cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.PREVIOUS));
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        loseGroupWithUncommittedWrites();
+
+        RecoveryPreview preview = fetchPreview();
+
+        assertThat(preview.getOutdatedNodesList()).containsExactly("n1", "n2", "n3", "n4");
+        cluster.runExpectingFailure("n1", createRecovery(preview, true), FailureCode.FAILED_PRECONDITION);
+    }
+
+    @Test
+    void servingNamespaceHasNoPreview() {
+        assertThat(cluster.runExpectingFailure("n1", Requests.previewRecovery("default"), FailureCode.FAILED_PRECONDITION))
+                .contains("is serving");
+    }
+
+    private void loseGroupWithUncommittedWrites() {
+        groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6")).getRoute().getGroupId();
+        List.of("deleted", "overwritten", "unchanged").forEach(key -> cluster.put(groupId, key, "committed"));
+        cluster.runForMillis(1_000);
+        cluster.partition("n4");
+        Command.Builder deletion = Command.newBuilder()
+                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(ByteString.copyFromUtf8("deleted")));
+        for (var request : List.of(Requests.put("created", "uncommitted"), Requests.put("overwritten", "uncommitted"), Requests.write(deletion))) {
+            var _ = cluster.send("n4", request.setGroupId(groupId));
+        }
+        cluster.runForMillis(100);
+        List.of("n5", "n6").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(5_000);
+        cluster.partition();
+        cluster.runForMillis(15_000);
+    }
+
+    private RecoveryPreview fetchPreview() {
+        return cluster.run("n2", Requests.previewRecovery("orders")).getRecoveryPreview();
+    }
+
+    private static AdminRequest.Builder createRecovery(RecoveryPreview preview, boolean dropsUncommitted) {
+        return Requests.forceRecovery("orders")
+                .setRecoveryChoice(RecoveryChoice.newBuilder().setExpectedLog(preview.getLog()).setDropUncommitted(dropsUncommitted));
+    }
+}
