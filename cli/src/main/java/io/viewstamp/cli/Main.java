@@ -1,6 +1,5 @@
 package io.viewstamp.cli;
 
-import io.viewstamp.cli.admin.SetAsideCommands;
 import io.viewstamp.cli.admin.BackupCommand;
 import io.viewstamp.cli.admin.BalancerCommands;
 import io.viewstamp.cli.admin.ConfirmRestartCommand;
@@ -8,6 +7,7 @@ import io.viewstamp.cli.admin.InitCommand;
 import io.viewstamp.cli.admin.NamespaceCommands;
 import io.viewstamp.cli.admin.NodeCommands;
 import io.viewstamp.cli.admin.RestoreCommand;
+import io.viewstamp.cli.admin.SetAsideCommands;
 import io.viewstamp.cli.admin.StatusCommand;
 import io.viewstamp.cli.admin.TopCommand;
 import io.viewstamp.cli.command.CommandException;

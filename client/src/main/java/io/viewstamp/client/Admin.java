@@ -129,8 +129,8 @@ public interface Admin {
             throws IOException;
 
     /** As {@link #backupNamespace}, for a replica that {@code node} has set aside after a forced recovery. */
-    BackupProgress exportSetAsideReplica(String node, long groupId, OutputStream output, Consumer<BackupProgress> progress)
-            throws IOException;
+    BackupProgress exportSetAsideReplica(
+            String node, long groupId, OutputStream output, Consumer<BackupProgress> progress) throws IOException;
 
     /** Reads all of {@code file} and returns its totals. A damaged file fails with {@link InvalidArgumentException}. */
     BackupProgress verifyBackup(Path file) throws IOException;

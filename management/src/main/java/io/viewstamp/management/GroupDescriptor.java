@@ -35,8 +35,14 @@ public record GroupDescriptor(
     }
 
     /** Describes a group that has not been replaced. */
-    public GroupDescriptor(long groupId, String namespace, long epoch, List<String> members, List<String> previousMembers,
-            boolean deleted, ByteString protocolBytes) {
+    public GroupDescriptor(
+            long groupId,
+            String namespace,
+            long epoch,
+            List<String> members,
+            List<String> previousMembers,
+            boolean deleted,
+            ByteString protocolBytes) {
         this(groupId, namespace, epoch, members, previousMembers, deleted, protocolBytes, false);
     }
 

@@ -1,8 +1,8 @@
 package io.viewstamp.replication;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * What {@link ReplicaStorage} holds at process start. The host's state machine is at {@code checkpointOpNumber}.

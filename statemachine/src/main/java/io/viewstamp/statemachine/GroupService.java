@@ -1,14 +1,14 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.protocol.UncommittedChanges;
-import java.util.SortedMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.ToLongFunction;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */

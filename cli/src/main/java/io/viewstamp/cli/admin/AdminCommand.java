@@ -1,12 +1,12 @@
 package io.viewstamp.cli.admin;
 
-import io.viewstamp.client.BackupProgress;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.Admin;
+import io.viewstamp.client.BackupProgress;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.NamespaceList;

@@ -8,16 +8,9 @@ import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.Route;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -52,7 +45,8 @@ public final class BackupCommand extends TransferCommand {
                     ExitCode.UNAVAILABLE,
                     "--all could omit namespaces, so back up each with --namespace: " + list.getIncompleteReason());
         }
-        try (PartialDirectory partial = new PartialDirectory(BackupFiles.getParent(file), file.getFileName() + ".partial")) {
+        try (PartialDirectory partial =
+                new PartialDirectory(BackupFiles.getParent(file), file.getFileName() + ".partial")) {
             for (Route route : list.getNamespacesList()) {
                 backUpUnlessDeleted(
                         admin, route.getNamespace(), partial.getPath().resolve(route.getNamespace() + FILE_SUFFIX));
@@ -83,7 +77,8 @@ public final class BackupCommand extends TransferCommand {
 
     private void backUpNamespace(Admin admin, String namespaceName, Path target, Consumer<BackupProgress> progress)
             throws IOException {
-        BackupProgress total = BackupFiles.replaceFile(target, output -> admin.backupNamespace(namespaceName, output, progress));
+        BackupProgress total =
+                BackupFiles.replaceFile(target, output -> admin.backupNamespace(namespaceName, output, progress));
         reportTransfer("backed up", namespaceName, total);
     }
 }

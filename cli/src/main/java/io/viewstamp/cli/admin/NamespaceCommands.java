@@ -1,19 +1,19 @@
 package io.viewstamp.cli.admin;
 
-import io.viewstamp.cli.command.CommandException;
-import io.viewstamp.protocol.RecoveryPreview;
-import io.viewstamp.protocol.NamespaceName;
-import io.viewstamp.protocol.AdminRequest;
-import io.viewstamp.client.Admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;
+import io.viewstamp.client.Admin;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NamespaceNames;
+import io.viewstamp.protocol.RecoveryPreview;
 import io.viewstamp.protocol.Route;
 import java.time.Duration;
 import java.util.List;
@@ -186,18 +186,22 @@ public final class NamespaceCommands {
         @Override
         protected int run(ViewstampClient client) {
             Admin admin = getLongTimeoutAdmin(client);
-            String warning = "Forced recovery of namespace " + name + " may lose acknowledged writes, and ends all its sessions.";
-            AdminRequest.Builder request =
-                    AdminRequest.newBuilder().setForceRecovery(NamespaceName.newBuilder().setNamespace(name));
+            String warning = "Forced recovery of namespace " + name
+                    + " may lose acknowledged writes, and ends all its sessions.";
+            AdminRequest.Builder request = AdminRequest.newBuilder()
+                    .setForceRecovery(NamespaceName.newBuilder().setNamespace(name));
             if (NamespaceNames.isValid(name)) {
                 RecoveryPreview preview = UncommittedEntries.fetchPreview(admin, name);
                 if (uncommitted.isDryRun) {
-                    printResult(String.join("\n", UncommittedEntries.describePreview(preview)), result -> UncommittedEntries.putPreview(result, preview));
+                    printResult(
+                            String.join("\n", UncommittedEntries.describePreview(preview)),
+                            result -> UncommittedEntries.putPreview(result, preview));
                     return ExitCode.SUCCESS;
                 }
                 request.setRecoveryChoice(uncommitted.confirmChoice(getTerminal(), confirmation, warning, preview));
             } else if (uncommitted.isDryRun || uncommitted.isDropRequested) {
-                throw CommandException.ofUsage("--dry-run and --drop-uncommitted need a namespace with keys, not " + name);
+                throw CommandException.ofUsage(
+                        "--dry-run and --drop-uncommitted need a namespace with keys, not " + name);
             } else {
                 confirmation.require(getTerminal(), warning);
             }

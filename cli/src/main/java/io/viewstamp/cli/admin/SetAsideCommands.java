@@ -55,7 +55,8 @@ public final class SetAsideCommands {
     @Command(
             name = "list",
             header = "List the set-aside replicas.",
-            description = "Of one group's replicas, that with the highest epoch and op-number usually has the most writes.")
+            description =
+                    "Of one group's replicas, that with the highest epoch and op-number usually has the most writes.")
     static final class ListAll extends AdminCommand {
         @Override
         protected int run(ViewstampClient client) {
@@ -104,7 +105,8 @@ public final class SetAsideCommands {
             String namespace = getReplica(client.getAdmin()).getNamespace();
             try {
                 BackupProgress total = BackupFiles.replaceFile(
-                        file, output -> getLongTimeoutAdmin(client).exportSetAsideReplica(node, groupId, output, _ -> {}));
+                        file,
+                        output -> getLongTimeoutAdmin(client).exportSetAsideReplica(node, groupId, output, _ -> {}));
                 reportTransfer("exported the replaced", namespace, total);
             } catch (IOException e) {
                 throw CommandException.ofFile("write", file, e);
@@ -125,7 +127,8 @@ public final class SetAsideCommands {
             confirmation.require(getTerminal(), "This permanently deletes " + description + ".");
             client.getAdmin()
                     .call(AdminRequest.newBuilder()
-                            .setDeleteSetAsideReplica(ReplicaName.newBuilder().setNode(node).setGroupId(groupId)));
+                            .setDeleteSetAsideReplica(
+                                    ReplicaName.newBuilder().setNode(node).setGroupId(groupId)));
             return reportDone("deleted " + description);
         }
     }

@@ -61,7 +61,9 @@ final class StatusFormat {
         for (NamespaceStatus group : groups) {
             group.getNoticesList().forEach(notice -> sections.add(Text.escapeControls(group.getName() + " " + notice)));
         }
-        int setAsideCount = status.getNodesList().stream().mapToInt(NodeStatus::getSetAsideReplicasCount).sum();
+        int setAsideCount = status.getNodesList().stream()
+                .mapToInt(NodeStatus::getSetAsideReplicasCount)
+                .sum();
         if (setAsideCount > 0) {
             sections.add("Set-aside replicas of replaced groups: " + setAsideCount + "; see: viewstamp set-aside list");
         }

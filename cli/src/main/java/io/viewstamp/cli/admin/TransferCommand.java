@@ -1,6 +1,5 @@
 package io.viewstamp.cli.admin;
 
-import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.BackupProgress;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;

@@ -54,8 +54,10 @@ final class UncommittedEntries {
         } else {
             lines.add("The survivor is " + survivor + ". Its uncommitted entries change these keys; each of those"
                     + " writes may have been acknowledged, or reported as failed:");
-            uncommitted.getChangesList().forEach(change ->
-                    lines.add((change.getIsDeletion() ? "  delete " : "  put    ") + Text.escape(change.getKey())));
+            uncommitted
+                    .getChangesList()
+                    .forEach(change -> lines.add(
+                            (change.getIsDeletion() ? "  delete " : "  put    ") + Text.escape(change.getKey())));
             if (uncommitted.getTotalCount() > uncommitted.getChangesCount()) {
                 lines.add("  and " + (uncommitted.getTotalCount() - uncommitted.getChangesCount()) + " more");
             }
@@ -70,19 +72,27 @@ final class UncommittedEntries {
     static void putPreview(ObjectNode result, RecoveryPreview preview) {
         String survivor = preview.getLog().getNode();
         result.put("survivor", survivor.isEmpty() ? null : survivor)
-                .put("changed_key_count", preview.getOutdatedNodesCount() > 0 ? null : preview.getUncommitted().getTotalCount());
+                .put(
+                        "changed_key_count",
+                        preview.getOutdatedNodesCount() > 0
+                                ? null
+                                : preview.getUncommitted().getTotalCount());
         ArrayNode changes = result.putArray("changed_keys");
-        preview.getUncommitted().getChangesList().forEach(change ->
-                Text.putBytes(changes.addObject(), "key", change.getKey()).put("is_deletion", change.getIsDeletion()));
+        preview.getUncommitted()
+                .getChangesList()
+                .forEach(change -> Text.putBytes(changes.addObject(), "key", change.getKey())
+                        .put("is_deletion", change.getIsDeletion()));
         preview.getAbsentMembersList().forEach(result.putArray("absent_members")::add);
     }
 
     /** Prints {@code preview}, and asks for the confirmation that {@code warning} describes. */
-    RecoveryChoice confirmChoice(Terminal terminal, Confirmation confirmation, String warning, RecoveryPreview preview) {
+    RecoveryChoice confirmChoice(
+            Terminal terminal, Confirmation confirmation, String warning, RecoveryPreview preview) {
         describePreview(preview).forEach(terminal.error()::println);
         if (preview.getOutdatedNodesCount() > 0) {
             if (isDropRequested) {
-                throw new CommandException(ExitCode.NEGATIVE, "--drop-uncommitted needs that upgrade; nothing was changed");
+                throw new CommandException(
+                        ExitCode.NEGATIVE, "--drop-uncommitted needs that upgrade; nothing was changed");
             }
             confirmation.require(terminal, warning);
             return RecoveryChoice.getDefaultInstance();
@@ -95,7 +105,8 @@ final class UncommittedEntries {
         if (isDropRequested || preview.getUncommitted().getTotalCount() == 0) {
             confirmation.require(terminal, warning);
         } else {
-            String answer = Confirmation.readAnswer(terminal, warning + " Continue, and keep (y) or drop (d) these changes? [y/d/N]");
+            String answer = Confirmation.readAnswer(
+                    terminal, warning + " Continue, and keep (y) or drop (d) these changes? [y/d/N]");
             choice.setDropUncommitted(answer.matches("(?i)d|drop"));
             if (!choice.getDropUncommitted() && !Confirmation.isYes(answer)) {
                 throw Confirmation.createRefusal();

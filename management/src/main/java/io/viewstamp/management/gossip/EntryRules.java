@@ -35,7 +35,7 @@ public final class EntryRules {
                 entry.getPreviousMembersList(),
                 entry.getDeleted(),
                 entry.getProtocolBytes(),
- entry.getReplaced());
+                entry.getReplaced());
     }
 
     /** Returns the name of the item that {@code entry} is a version of. */

@@ -1,11 +1,11 @@
 package io.viewstamp.server.api;
 
-import java.util.NavigableMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.statemachine.GroupService;
+import java.util.NavigableMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.viewstamp.server.api;
 
-import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.protocol.ClientRate;
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.budget.MemoryLedger;
 import java.util.List;

@@ -2,12 +2,11 @@ package io.viewstamp.server.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.viewstamp.protocol.SetAsideReplica;
-import java.util.List;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
 import io.viewstamp.server.control.catalog.CatalogHost;
@@ -27,6 +26,7 @@ import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterSurvey;
 import io.viewstamp.server.control.status.GroupSuspensions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the calls of other nodes' control planes. */
@@ -80,10 +80,14 @@ final class CallHandler {
             case SURVEY ->
                 ClusterSurvey.answer(context, dataPlane, call.getSurvey())
                         .thenCombine(
- call.getSurvey().getGroupIdsCount() == 0 ? setAsideReplicas.listReplicas() : completedFuture(List.<SetAsideReplica>of()),
- (survey, setAside) -> reply.setSurvey(addControlState(survey).addAllSetAsideReplicas(setAside)));
+                                call.getSurvey().getGroupIdsCount() == 0
+                                        ? setAsideReplicas.listReplicas()
+                                        : completedFuture(List.<SetAsideReplica>of()),
+                                (survey, setAside) ->
+                                        reply.setSurvey(addControlState(survey).addAllSetAsideReplicas(setAside)));
             case LIST_UNCOMMITTED_CHANGES ->
-                exporter.listUncommittedChanges(call.getListUncommittedChanges()).thenApply(reply::setUncommittedChanges);
+                exporter.listUncommittedChanges(call.getListUncommittedChanges())
+                        .thenApply(reply::setUncommittedChanges);
             case EXPORT_REPLICA ->
                 setAsideReplicas
                         .getReplica(call.getExportReplica().getReplica().getGroupId())

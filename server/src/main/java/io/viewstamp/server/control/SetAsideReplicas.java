@@ -47,7 +47,9 @@ final class SetAsideReplicas {
 
     private Optional<SetAsideReplica> describeIfEarlier(HostedReplica replica) {
         return Optional.ofNullable(context.directory().findDescriptor(replica.groupId()))
-                .filter(group -> !group.deleted() && !isLatestGroup(group) && replica.report().opNumber() > 0)
+                .filter(group -> !group.deleted()
+                        && !isLatestGroup(group)
+                        && replica.report().opNumber() > 0)
                 .map(group -> SetAsideReplica.newBuilder()
                         .setGroupId(group.groupId())
                         .setNamespace(group.namespace())
@@ -66,9 +68,10 @@ final class SetAsideReplicas {
     }
 
     private CompletableFuture<Optional<SetAsideReplica>> findReplica(long groupId) {
-        return listReplicas().thenApply(replicas -> replicas.stream()
-                .filter(replica -> replica.getGroupId() == groupId)
-                .findFirst());
+        return listReplicas()
+                .thenApply(replicas -> replicas.stream()
+                        .filter(replica -> replica.getGroupId() == groupId)
+                        .findFirst());
     }
 
     /** Succeeds without a replica, so that a retry does. */

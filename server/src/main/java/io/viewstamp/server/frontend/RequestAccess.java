@@ -8,7 +8,6 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
-import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -129,7 +128,8 @@ final class RequestAccess {
                     .filter(namespace -> principal.hasRight(namespace.getName(), Right.READ))
                     .toList();
             status.clearNamespaces().addAllNamespaces(namespaces);
-            status.getNodesBuilderList().forEach(node -> node.clearBusiestClients().clearSetAsideReplicas());
+            status.getNodesBuilderList()
+                    .forEach(node -> node.clearBusiestClients().clearSetAsideReplicas());
         }
     }
 

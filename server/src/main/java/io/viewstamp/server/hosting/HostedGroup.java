@@ -1,8 +1,8 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Envelope;

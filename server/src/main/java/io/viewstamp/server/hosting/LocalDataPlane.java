@@ -1,13 +1,11 @@
 package io.viewstamp.server.hosting;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
-import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ViewstampedReplica;
@@ -33,7 +31,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -368,7 +368,10 @@ public final class LocalDataPlane implements DataPlane {
 
     @Override
     public void deleteSetAsideGroup(long groupId, Runnable onDurable) {
-        postToOwner(groupId, owner -> owner.deleteSetAsideGroup(groupId, () -> owner.getLoop().post(controlLoop, onDurable)));
+        postToOwner(
+                groupId,
+                owner ->
+                        owner.deleteSetAsideGroup(groupId, () -> owner.getLoop().post(controlLoop, onDurable)));
     }
 
     @Override
@@ -382,7 +385,8 @@ public final class LocalDataPlane implements DataPlane {
             } else if (group == null || !group.isRunning() || group.getState().isLoading()) {
                 respond.accept(null);
             } else {
-                StateCopy.start(group, executor, group.getState(), owner.getLoop(), context.blockingExecutor(), respond);
+                StateCopy.start(
+                        group, executor, group.getState(), owner.getLoop(), context.blockingExecutor(), respond);
             }
         });
     }

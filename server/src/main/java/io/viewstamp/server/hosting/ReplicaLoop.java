@@ -1,9 +1,9 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.admission.Failures;
@@ -152,7 +152,8 @@ public final class ReplicaLoop implements GroupOwner {
                 stored.commitNumber());
         if (SetAsideGroup.isSetAside(replica)) {
             deletedGroupIds.add(groupId);
-            setAsideGroups.put(groupId, SetAsideGroup.restore(context, context.storage().openGroup(groupId, loop), replica));
+            setAsideGroups.put(
+                    groupId, SetAsideGroup.restore(context, context.storage().openGroup(groupId, loop), replica));
         } else {
             Objects.requireNonNull(tryAddGroup(groupId)).restart(replica);
         }
@@ -204,7 +205,9 @@ public final class ReplicaLoop implements GroupOwner {
     }
 
     List<SetAsideReplica> describeSetAsideGroups() {
-        return setAsideGroups.values().stream().map(SetAsideGroup::getDescription).toList();
+        return setAsideGroups.values().stream()
+                .map(SetAsideGroup::getDescription)
+                .toList();
     }
 
     List<HostedReplica> describeReplicas() {

@@ -35,7 +35,8 @@ final class SetAsideGroup {
     private final StoredReplica stored;
     private final SetAsideReplica description;
 
-    private SetAsideGroup(HostingContext context, GroupStorage storage, StoredReplica stored, SetAsideReplica description) {
+    private SetAsideGroup(
+            HostingContext context, GroupStorage storage, StoredReplica stored, SetAsideReplica description) {
         this.context = context;
         this.storage = storage;
         this.stored = stored;
@@ -71,7 +72,10 @@ final class SetAsideGroup {
                     SetAsideReplica.parser().parseFrom(stored.metadata(), 1, stored.metadata().length - 1);
             // Damage to the disk may have discarded the log.
             return new SetAsideGroup(
-                    context, storage, stored, description.toBuilder().setOpNumber(stored.getOpNumber()).build());
+                    context,
+                    storage,
+                    stored,
+                    description.toBuilder().setOpNumber(stored.getOpNumber()).build());
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,12 +1,12 @@
 package io.viewstamp.server.replica;
 
 import io.viewstamp.server.api.LocalGroups.LogExecutor;
-import java.util.NavigableMap;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,11 @@ public final class StateCopy {
             service.runAfterApplied(() -> {
                 Snapshot snapshot = service.takeSnapshot();
                 executor.execute(() -> {
-                    GroupService copy = build(runner.getGroupId(), state.getServiceFactory(), snapshot, loaded -> logExecutor.executeCommands(loaded, commands));
+                    GroupService copy = build(
+                            runner.getGroupId(),
+                            state.getServiceFactory(),
+                            snapshot,
+                            loaded -> logExecutor.executeCommands(loaded, commands));
                     loop.execute(snapshot::release);
                     callback.accept(copy);
                 });

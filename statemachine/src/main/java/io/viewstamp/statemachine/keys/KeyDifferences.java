@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.keys;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.UncommittedChanges;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.viewstamp.simulator;
 
-import io.viewstamp.simulator.cluster.SupersededDisk;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.simulator.cluster.Cluster;
@@ -8,6 +7,7 @@ import io.viewstamp.simulator.cluster.FaultInjector;
 import io.viewstamp.simulator.cluster.FaultInjector.Fault;
 import io.viewstamp.simulator.cluster.ReplicaMonitor;
 import io.viewstamp.simulator.cluster.SlowDevices;
+import io.viewstamp.simulator.cluster.SupersededDisk;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;

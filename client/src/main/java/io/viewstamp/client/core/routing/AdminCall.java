@@ -57,7 +57,10 @@ public final class AdminCall extends AnyNodeCall {
 
     @Override
     boolean changesState() {
-        return !request.hasStatus() && !request.hasListNamespaces() && !request.hasPreviewRecovery() && !request.hasExportReplica();
+        return !request.hasStatus()
+                && !request.hasListNamespaces()
+                && !request.hasPreviewRecovery()
+                && !request.hasExportReplica();
     }
 
     @Override

@@ -1,10 +1,5 @@
 package io.viewstamp.client.internal.admin;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.viewstamp.protocol.KeyValue;
-import io.viewstamp.protocol.ReplicaName;
-import io.viewstamp.protocol.ExportedPage;
-import io.viewstamp.protocol.ExportReplicaRequest;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
@@ -25,10 +20,14 @@ import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.ExportReplicaRequest;
+import io.viewstamp.protocol.ExportedPage;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.protocol.StatusRequest;
@@ -37,6 +36,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Sends administrative requests, and composes backup and restore from them. Immutable. */
@@ -130,7 +130,8 @@ public final class DefaultAdmin implements Admin {
         ExportReplicaRequest.Builder request = ExportReplicaRequest.newBuilder()
                 .setReplica(ReplicaName.newBuilder().setNode(node).setGroupId(groupId))
                 .setExportId(ThreadLocalRandom.current().nextLong());
-        ExportedPage page = call(AdminRequest.newBuilder().setExportReplica(request)).getExportedPage();
+        ExportedPage page =
+                call(AdminRequest.newBuilder().setExportReplica(request)).getExportedPage();
         BackupFile.Writer writer = new BackupFile.Writer(output, page.getRevision(), page.getSource());
         while (page.getKeys().getKeyValuesCount() > 0) {
             for (KeyValue keyValue : page.getKeys().getKeyValuesList()) {

@@ -2,9 +2,6 @@ package io.viewstamp.server.control.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.viewstamp.server.control.catalog.RecoveryPreviews;
-import io.viewstamp.server.control.rpc.ControlProto.Call;
-import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.AdminRequest;
@@ -16,6 +13,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
@@ -28,10 +26,12 @@ import io.viewstamp.server.control.catalog.CatalogProposer;
 import io.viewstamp.server.control.catalog.CatalogRecovery;
 import io.viewstamp.server.control.catalog.ClusterInitializer;
 import io.viewstamp.server.control.catalog.GroupStarter;
+import io.viewstamp.server.control.catalog.RecoveryPreviews;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.GossipExchange;
@@ -148,13 +148,19 @@ public final class RequestHandler {
             }
             case FINISH_RESTORE -> respondRoute(finishRestore(request, deadlineNanos));
             case FORCE_RECOVERY -> forceRecovery(request, deadlineNanos);
-            case PREVIEW_RECOVERY -> previewRecovery(request.getPreviewRecovery().getNamespace());
+            case PREVIEW_RECOVERY ->
+                previewRecovery(request.getPreviewRecovery().getNamespace());
             case EXPORT_REPLICA ->
-                callNode(request.getExportReplica().getReplica().getNode(), Call.newBuilder().setExportReplica(request.getExportReplica()))
-                        .thenApply(reply -> AdminResponse.newBuilder().setExportedPage(reply.getExportedPage()).build());
+                callNode(
+                                request.getExportReplica().getReplica().getNode(),
+                                Call.newBuilder().setExportReplica(request.getExportReplica()))
+                        .thenApply(reply -> AdminResponse.newBuilder()
+                                .setExportedPage(reply.getExportedPage())
+                                .build());
             case DELETE_SET_ASIDE_REPLICA -> {
                 ReplicaName replica = request.getDeleteSetAsideReplica();
-                yield respondDone(callNode(replica.getNode(), Call.newBuilder().setDeleteSetAsideGroupId(replica.getGroupId())));
+                yield respondDone(
+                        callNode(replica.getNode(), Call.newBuilder().setDeleteSetAsideGroupId(replica.getGroupId())));
             }
             case RESIZE_NAMESPACE -> {
                 ResizeNamespaceRequest resize = request.getResizeNamespace();
@@ -408,7 +414,8 @@ public final class RequestHandler {
         return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())
                 .thenCompose(_ -> catalog.resolve(namespace))
                 .thenCompose(group -> RecoveryPreviews.createPreview(context, group))
-                .thenApply(preview -> AdminResponse.newBuilder().setRecoveryPreview(preview).build());
+                .thenApply(preview ->
+                        AdminResponse.newBuilder().setRecoveryPreview(preview).build());
     }
 
     private CompletableFuture<Reply> callNode(String node, Call.Builder call) {

@@ -2,8 +2,6 @@ package io.viewstamp.server.control.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.UnaryOperator;
-import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.ActivateRequest;
@@ -32,7 +30,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -232,7 +232,8 @@ final class CatalogStore {
         GroupDescriptor known = context.directory().findDescriptor(groupId);
         if (known == null || !known.deleted()) {
             context.directory()
-                    .publishDescriptor(change.apply(known == null ? Descriptors.createDeleted(groupId, namespace) : known));
+                    .publishDescriptor(
+                            change.apply(known == null ? Descriptors.createDeleted(groupId, namespace) : known));
         }
     }
 

@@ -1,7 +1,5 @@
 package io.viewstamp.server.control.catalog;
 
-import io.viewstamp.protocol.SurvivingLog;
-import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
@@ -11,6 +9,8 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceInfo.Lifecycle;
+import io.viewstamp.protocol.RecoveryChoice;
+import io.viewstamp.protocol.SurvivingLog;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
@@ -58,7 +58,13 @@ final class ForcedRecovery {
      * @param info describes the part of the log that this replica has executed
      */
     private record Survivor(
-            String node, long epoch, long lastNormalView, long commitNumber, long opNumber, NamespaceInfo info, long copyBytes) {
+            String node,
+            long epoch,
+            long lastNormalView,
+            long commitNumber,
+            long opNumber,
+            NamespaceInfo info,
+            long copyBytes) {
         /** The size is an estimate, which can change without any write. */
         Survivor clearSize() {
             return new Survivor(node, epoch, lastNormalView, commitNumber, opNumber, info, 0);
@@ -132,7 +138,8 @@ final class ForcedRecovery {
                 })
                 .thenCompose(source -> {
                     Optional<Survivor> survivor = source.survivor();
-                    RecoveryPreviews.checkChoice(context, request.getRecoveryChoice(), describePosition(oldGroup, survivor));
+                    RecoveryPreviews.checkChoice(
+                            context, request.getRecoveryChoice(), describePosition(oldGroup, survivor));
                     NamespaceInfo info = source.info();
                     long quotaBytes = info.getQuotaBytes() > 0
                             ? info.getQuotaBytes()
@@ -150,7 +157,13 @@ final class ForcedRecovery {
                                     requestToken,
                                     quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
                             .thenCompose(started -> lifecycle.abortOnFailure(
-                                    started, copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started, grantDelayMillis)))
+                                    started,
+                                    copySurvivor(
+                                            oldGroup,
+                                            survivor,
+                                            request.getRecoveryChoice(),
+                                            started,
+                                            grantDelayMillis)))
                             .thenCompose(filled -> {
                                 LOG.warn(
                                         "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
@@ -182,7 +195,8 @@ final class ForcedRecovery {
     }
 
     /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
-    private static CompletableFuture<Optional<Survivor>> findSurvivor(ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+    private static CompletableFuture<Optional<Survivor>> findSurvivor(
+            ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
         checkNoPrimary(group, survey);
         return checkAbsentMembers(context, group, survey)
                 .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
@@ -243,7 +257,10 @@ final class ForcedRecovery {
                     node,
                     replica.getEpoch(),
                     replica.getLastNormalView(),
-                    replicas.values().stream().mapToLong(ReplicaState::getCommitNumber).max().orElseThrow(),
+                    replicas.values().stream()
+                            .mapToLong(ReplicaState::getCommitNumber)
+                            .max()
+                            .orElseThrow(),
                     replica.getOpNumber(),
                     replica.getInfo(),
                     replica.getCopyBytes()));
@@ -263,7 +280,11 @@ final class ForcedRecovery {
 
     /** Copies the keys, fences the old group, and checks that it has not advanced meanwhile. */
     private CompletableFuture<Empty> copySurvivor(
-            GroupDescriptor oldGroup, Optional<Survivor> survivor, RecoveryChoice choice, Entry started, long grantDelayMillis) {
+            GroupDescriptor oldGroup,
+            Optional<Survivor> survivor,
+            RecoveryChoice choice,
+            Entry started,
+            long grantDelayMillis) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
         ExportKeys.Builder export =

@@ -1,19 +1,18 @@
 package io.viewstamp.server.control.catalog;
 
-import io.viewstamp.server.api.LocalGroups.LogExecutor;
-import java.util.concurrent.atomic.AtomicReference;
-import io.viewstamp.protocol.UncommittedChanges;
-import io.viewstamp.protocol.SurvivingLog;
-import io.viewstamp.protocol.SetAsideReplica;
-import io.viewstamp.protocol.ExportedPage;
-import io.viewstamp.protocol.ExportReplicaRequest;
-import io.viewstamp.protocol.BackupSource;
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.ExportReplicaRequest;
+import io.viewstamp.protocol.ExportedPage;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.SetAsideReplica;
+import io.viewstamp.protocol.SurvivingLog;
+import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.server.api.LocalGroups;
+import io.viewstamp.server.api.LocalGroups.LogExecutor;
 import io.viewstamp.server.api.LocalReports;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlException;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves the keys of a local replica to a forced recovery or an operator, page by page from one private copy of its state. */
 public final class KeyExporter {
@@ -115,10 +115,13 @@ public final class KeyExporter {
     public CompletableFuture<NamespaceInfo> describeCopy(long groupId) {
         // No export has its own group as the target.
         if (!exportsByTargetId.containsKey(groupId)) {
-            startExport(ExportKeys.newBuilder()
-                    .setGroupId(groupId)
-                    .setTargetGroupId(groupId)
-                    .build(), 0, GroupService::applyAll);
+            startExport(
+                    ExportKeys.newBuilder()
+                            .setGroupId(groupId)
+                            .setTargetGroupId(groupId)
+                            .build(),
+                    0,
+                    GroupService::applyAll);
         }
         Export export = Objects.requireNonNull(exportsByTargetId.get(groupId));
         return export.state.thenApply(state -> {
@@ -149,7 +152,8 @@ public final class KeyExporter {
                     reports.getLedger().releaseCopy(copyId);
                     changesByLog.remove(log);
                     if (changes.get() == null) {
-                        result.completeExceptionally(createFailure("has no loaded replica of group " + log.getGroupId()));
+                        result.completeExceptionally(
+                                createFailure("has no loaded replica of group " + log.getGroupId()));
                     } else {
                         result.complete(changes.get());
                     }

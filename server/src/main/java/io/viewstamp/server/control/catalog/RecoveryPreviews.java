@@ -2,8 +2,8 @@ package io.viewstamp.server.control.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.viewstamp.management.Member;
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Member;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RecoveryChoice;
@@ -31,9 +31,11 @@ public final class RecoveryPreviews {
         List<Long> groupIds = List.of(group.groupId());
         return ClusterSurvey.collect(context, groupIds)
                 // A primary that has just lost its majority takes a moment to step down.
-                .thenCompose(survey -> survey.getReplicas(group.groupId()).values().stream().anyMatch(ReplicaState::getServing)
-                        ? ForcedRecovery.checkNotServing(context, group).thenCompose(_ -> ClusterSurvey.collect(context, groupIds))
-                        : completedFuture(survey))
+                .thenCompose(survey ->
+                        survey.getReplicas(group.groupId()).values().stream().anyMatch(ReplicaState::getServing)
+                                ? ForcedRecovery.checkNotServing(context, group)
+                                        .thenCompose(_ -> ClusterSurvey.collect(context, groupIds))
+                                : completedFuture(survey))
                 .thenCompose(survey -> ForcedRecovery.findSurvivingLog(context, group, survey)
                         .thenCompose(log -> describeLog(context, group, survey, log)));
     }
@@ -48,7 +50,8 @@ public final class RecoveryPreviews {
         }
         return context.rpc()
                 .call(log.getNode(), Call.newBuilder().setListUncommittedChanges(log), COPY_TIMEOUT_MILLIS)
-                .thenApply(reply -> preview.setUncommitted(reply.getUncommittedChanges()).build());
+                .thenApply(reply ->
+                        preview.setUncommitted(reply.getUncommittedChanges()).build());
     }
 
     /** Returns the possible survivors and primaries of the catalog that would ignore a {@link RecoveryChoice}. */
@@ -63,7 +66,8 @@ public final class RecoveryPreviews {
 
     /** Fails if a node that may take part in the recovery would ignore {@code choice}. */
     public static void checkSupported(ControlContext context, RecoveryChoice choice) {
-        List<String> outdatedNodes = choice.equals(RecoveryChoice.getDefaultInstance()) ? List.of() : listOutdatedNodes(context);
+        List<String> outdatedNodes =
+                choice.equals(RecoveryChoice.getDefaultInstance()) ? List.of() : listOutdatedNodes(context);
         if (!outdatedNodes.isEmpty()) {
             throw new ControlException(
                     FailureCode.FAILED_PRECONDITION,

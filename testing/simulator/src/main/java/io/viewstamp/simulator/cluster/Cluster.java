@@ -43,11 +43,12 @@ public final class Cluster {
         int zoneCount = drawPercent(random, 50) ? 1 : 3;
         machines = IntStream.range(0, nodeNames.size())
                 .mapToObj(index -> new NodeIdentity(
-                        nodeNames.get(index),
-                        SimulatedNetwork.getAddress(nodeNames.get(index)),
-                        "zone" + index % zoneCount,
-                        listAddresses(),
-                        replacementTimeout).withRemovalTimeout(removalTimeout))
+                                nodeNames.get(index),
+                                SimulatedNetwork.getAddress(nodeNames.get(index)),
+                                "zone" + index % zoneCount,
+                                listAddresses(),
+                                replacementTimeout)
+                        .withRemovalTimeout(removalTimeout))
                 .map(identity -> new Machine(
                         this,
                         identity,
@@ -56,7 +57,8 @@ public final class Cluster {
                                 : options,
                         random.split()))
                 .toList();
-        scheduler.printTrace("nodes=" + nodeNames + " replacementTimeout=" + replacementTimeout + " removalTimeout=" + removalTimeout + " " + options);
+        scheduler.printTrace("nodes=" + nodeNames + " replacementTimeout=" + replacementTimeout + " removalTimeout="
+                + removalTimeout + " " + options);
     }
 
     private static NodeOptions createOptions(SplittableRandom random) {

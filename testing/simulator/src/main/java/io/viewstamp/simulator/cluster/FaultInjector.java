@@ -292,7 +292,8 @@ public final class FaultInjector {
             return null;
         }
         machine.stop(true, drawMillisAsNanos(random, 20, 2000));
-        SupersededDisk superseded = new SupersededDisk(cluster, machine.getName(), machine.getDisk().createBackup(), random.split());
+        SupersededDisk superseded =
+                new SupersededDisk(cluster, machine.getName(), machine.getDisk().createBackup(), random.split());
         machine.getDisk().wipe();
         return superseded;
     }

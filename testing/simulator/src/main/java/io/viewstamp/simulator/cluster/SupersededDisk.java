@@ -39,12 +39,14 @@ public final class SupersededDisk {
         SimulatedNodeRuntime runtime = new SimulatedNodeRuntime(process, cluster.getNetwork(), 1);
         runtime.setExitHandler(message -> exitMessage = message);
         Node node = new Node(
-                new NodeIdentity(nodeName, SimulatedNetwork.getAddress(HOST), "", cluster.listAddresses(), Duration.ofHours(1)),
+                new NodeIdentity(
+                        nodeName, SimulatedNetwork.getAddress(HOST), "", cluster.listAddresses(), Duration.ofHours(1)),
                 NodeOptions.DEFAULT,
                 new StorageOptions(nodeName, false, 2 * SimulatedDisk.SECTOR_SIZE_BYTES, 16 << 10, 4),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
-                new NodeBudget(nodeName, new ResourceLimits(1L << 30, 1L << 24, 1L << 24, 1024), () -> DiskSpace.UNLIMITED),
+                new NodeBudget(
+                        nodeName, new ResourceLimits(1L << 30, 1L << 24, 1L << 24, 1024), () -> DiskSpace.UNLIMITED),
                 NodeObserver.NONE);
         var _ = node.start();
     }

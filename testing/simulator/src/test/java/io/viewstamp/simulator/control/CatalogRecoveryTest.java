@@ -11,7 +11,6 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,7 +62,8 @@ class CatalogRecoveryTest {
                 .isEqualTo(FailureCode.UNAVAILABLE);
         String member = cluster.listSetAsideNodes("n5", earlierGroupId).getFirst();
         assertThat(cluster.exportReplica("n5", member, earlierGroupId)).containsEntry("key", "value");
-        cluster.runExpectingFailure("n5", Requests.deleteSetAsideReplica(member, earlierGroupId), FailureCode.FAILED_PRECONDITION);
+        cluster.runExpectingFailure(
+                "n5", Requests.deleteSetAsideReplica(member, earlierGroupId), FailureCode.FAILED_PRECONDITION);
         cluster.run("n5", Requests.delete("orders"));
         cluster.runForMillis(2_000);
         assertThat(cluster.resolve("n3", "orders").getFailure().getCode()).isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
@@ -134,7 +134,8 @@ class CatalogRecoveryTest {
     void replicasOnUnknownNodesAreSetAsideAfterARecoveryFromAnObsoleteMember() {
         long groupId = attemptRecoveryFromObsoleteMember("n6", "n7");
 
-        assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key")).containsExactly("obsolete");
+        assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key"))
+                .containsExactly("obsolete");
         assertThat(cluster.listSetAsideNodes("n5", groupId)).containsExactly("n5", "n6", "n7");
         assertThat(cluster.exportReplica("n5", "n6", groupId)).containsEntry("key", "current");
     }

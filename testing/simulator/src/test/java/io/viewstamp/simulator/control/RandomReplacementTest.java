@@ -30,7 +30,8 @@ class RandomReplacementTest {
     void replacedGroupServesNothingAndIsSetAside(long seed) {
         random = new SplittableRandom(seed);
         cluster = ScriptedCluster.startInitialized(random.nextInt(6, 9), seed);
-        List<String> nodes = drawElements(random, cluster.getNodeNames(), cluster.getNodeNames().size());
+        List<String> nodes = drawElements(
+                random, cluster.getNodeNames(), cluster.getNodeNames().size());
         List<String> returningNodes = nodes.subList(0, random.nextInt(2, nodes.size() / 2 + 1));
         List<String> survivors = nodes.subList(returningNodes.size(), nodes.size());
         String survivor = survivors.getFirst();
@@ -42,12 +43,15 @@ class RandomReplacementTest {
         cluster.runForMillis(2_000);
         returningNodes.forEach(node -> cluster.getNode(node).kill());
         cluster.runForMillis(10_000);
-        long successorId = cluster.run(survivor, Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long successorId = cluster.run(survivor, Requests.forceRecovery("orders"))
+                .getRoute()
+                .getGroupId();
         cluster.run(survivor, Requests.move("orders", survivors.subList(0, 3).toArray(String[]::new)));
 
         returningNodes.forEach(this::addToSide);
         returningNodes.forEach(node -> cluster.getNode(node).start());
-        // The members of the catalog stay behind the partition. Empty nodes may take the names and addresses of the others.
+        // The members of the catalog stay behind the partition. Empty nodes may take the names and addresses of the
+        // others.
         List<String> replaceableNodes = new ArrayList<>(survivors.subList(3, survivors.size()));
         for (int step = 0; step < 12; step++) {
             runRandomStep(survivors, replaceableNodes);
@@ -62,7 +66,8 @@ class RandomReplacementTest {
         assertThat(cluster.getValues(successorId, "key")).containsExactly("value");
         List<String> setAsideNodes = cluster.listSetAsideNodes(survivor, groupId);
         assertThat(setAsideNodes).contains(survivor).hasSizeGreaterThan(1);
-        setAsideNodes.forEach(node -> assertThat(cluster.exportReplica(survivor, node, groupId)).doesNotContainValue("lost"));
+        setAsideNodes.forEach(node ->
+                assertThat(cluster.exportReplica(survivor, node, groupId)).doesNotContainValue("lost"));
     }
 
     private void addToSide(String node) {
@@ -82,16 +87,24 @@ class RandomReplacementTest {
                 addToSide(name);
                 cluster.addNode(name, List.of(side.getFirst()));
             }
-            case 2 -> cluster.await(cluster.sendAdmin(node, Requests.remove(drawElement(random, survivors), false).setTimeoutMillis(10_000)));
-            case 3 -> cluster.await(cluster.sendAdmin(
-                    node,
-                    Requests.move("orders", drawElements(random, side, Math.min(3, side.size())).toArray(String[]::new))
-                            .setTimeoutMillis(10_000)));
+            case 2 ->
+                cluster.await(cluster.sendAdmin(
+                        node,
+                        Requests.remove(drawElement(random, survivors), false).setTimeoutMillis(10_000)));
+            case 3 ->
+                cluster.await(cluster.sendAdmin(
+                        node,
+                        Requests.move(
+                                        "orders",
+                                        drawElements(random, side, Math.min(3, side.size()))
+                                                .toArray(String[]::new))
+                                .setTimeoutMillis(10_000)));
             case 4 -> cluster.getNode(node).reboot();
-            default -> side.forEach(each -> {
-                cluster.getNode(each).kill();
-                cluster.getNode(each).start();
-            });
+            default ->
+                side.forEach(each -> {
+                    cluster.getNode(each).kill();
+                    cluster.getNode(each).start();
+                });
         }
     }
 }

@@ -30,13 +30,17 @@ class RecoveryPreviewTest {
         assertThat(preview.getLog().getNode()).isEqualTo("n4");
         assertThat(preview.getAbsentMembersList()).containsExactlyInAnyOrder("n5", "n6");
         assertThat(preview.getUncommitted().getChangesList())
-                .map(change -> (change.getIsDeletion() ? "-" : "+") + change.getKey().toStringUtf8())
+                .map(change ->
+                        (change.getIsDeletion() ? "-" : "+") + change.getKey().toStringUtf8())
                 .containsExactly("+created", "-deleted", "+overwritten");
 
-        long successorId = cluster.run("n1", createRecovery(preview, dropsUncommitted)).getRoute().getGroupId();
+        long successorId = cluster.run("n1", createRecovery(preview, dropsUncommitted))
+                .getRoute()
+                .getGroupId();
 
         assertThat(cluster.getValues(successorId, "unchanged")).containsExactly("committed");
-        assertThat(cluster.getValues(successorId, "overwritten")).containsExactly(dropsUncommitted ? "committed" : "uncommitted");
+        assertThat(cluster.getValues(successorId, "overwritten"))
+                .containsExactly(dropsUncommitted ? "committed" : "uncommitted");
         assertThat(cluster.getValues(successorId, "created")).hasSize(dropsUncommitted ? 0 : 1);
         assertThat(cluster.getValues(successorId, "deleted")).hasSize(dropsUncommitted ? 1 : 0);
         assertThat(cluster.exportReplica("n1", "n4", groupId)).containsEntry("created", "uncommitted");
@@ -68,18 +72,24 @@ class RecoveryPreviewTest {
 
     @Test
     void servingNamespaceHasNoPreview() {
-        assertThat(cluster.runExpectingFailure("n1", Requests.previewRecovery("default"), FailureCode.FAILED_PRECONDITION))
+        assertThat(cluster.runExpectingFailure(
+                        "n1", Requests.previewRecovery("default"), FailureCode.FAILED_PRECONDITION))
                 .contains("is serving");
     }
 
     private void loseGroupWithUncommittedWrites() {
-        groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6")).getRoute().getGroupId();
+        groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
         List.of("deleted", "overwritten", "unchanged").forEach(key -> cluster.put(groupId, key, "committed"));
         cluster.runForMillis(1_000);
         cluster.partition("n4");
         Command.Builder deletion = Command.newBuilder()
                 .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(ByteString.copyFromUtf8("deleted")));
-        for (var request : List.of(Requests.put("created", "uncommitted"), Requests.put("overwritten", "uncommitted"), Requests.write(deletion))) {
+        for (var request : List.of(
+                Requests.put("created", "uncommitted"),
+                Requests.put("overwritten", "uncommitted"),
+                Requests.write(deletion))) {
             var _ = cluster.send("n4", request.setGroupId(groupId));
         }
         cluster.runForMillis(100);
@@ -95,6 +105,8 @@ class RecoveryPreviewTest {
 
     private static AdminRequest.Builder createRecovery(RecoveryPreview preview, boolean dropsUncommitted) {
         return Requests.forceRecovery("orders")
-                .setRecoveryChoice(RecoveryChoice.newBuilder().setExpectedLog(preview.getLog()).setDropUncommitted(dropsUncommitted));
+                .setRecoveryChoice(RecoveryChoice.newBuilder()
+                        .setExpectedLog(preview.getLog())
+                        .setDropUncommitted(dropsUncommitted));
     }
 }

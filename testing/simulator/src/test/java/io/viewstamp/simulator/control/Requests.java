@@ -1,6 +1,5 @@
 package io.viewstamp.simulator.control;
 
-import io.viewstamp.protocol.ReplicaName;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
@@ -13,6 +12,7 @@ import io.viewstamp.protocol.NodeName;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RemoveNodeRequest;
+import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.SetBalancerRequest;
@@ -83,11 +83,13 @@ public final class Requests {
     }
 
     static AdminRequest.Builder previewRecovery(String namespace) {
-        return AdminRequest.newBuilder().setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace));
+        return AdminRequest.newBuilder()
+                .setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace));
     }
 
     static AdminRequest.Builder deleteSetAsideReplica(String node, long groupId) {
-        return AdminRequest.newBuilder().setDeleteSetAsideReplica(ReplicaName.newBuilder().setNode(node).setGroupId(groupId));
+        return AdminRequest.newBuilder()
+                .setDeleteSetAsideReplica(ReplicaName.newBuilder().setNode(node).setGroupId(groupId));
     }
 
     static AdminRequest.Builder list() {

@@ -3,9 +3,6 @@ package io.viewstamp.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.viewstamp.protocol.NodeStatus;
-import io.viewstamp.protocol.KeyValue;
-import java.util.Map;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.AdminRequest;
@@ -18,8 +15,10 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.InitRequest;
+import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResolveRequest;
@@ -39,6 +38,7 @@ import io.viewstamp.testkit.status.Groups;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -341,14 +341,19 @@ public final class ScriptedCluster {
     /** Returns the values of a set-aside replica of {@code node} by key, as read through {@code endpoint}. */
     Map<String, String> exportReplica(String endpoint, String node, long groupId) {
         AdminRequest.Builder request = AdminRequest.newBuilder();
-        request.getExportReplicaBuilder().setExportId(random.nextLong()).getReplicaBuilder().setNode(node).setGroupId(groupId);
+        request.getExportReplicaBuilder()
+                .setExportId(random.nextLong())
+                .getReplicaBuilder()
+                .setNode(node)
+                .setGroupId(groupId);
         Map<String, String> values = new TreeMap<>();
         List<KeyValue> page;
         do {
             page = run(endpoint, request).getExportedPage().getKeys().getKeyValuesList();
             for (KeyValue keyValue : page) {
                 values.put(keyValue.getKey().toStringUtf8(), keyValue.getValue().toStringUtf8());
-                request.getExportReplicaBuilder().setFromKey(keyValue.getKey().concat(ByteString.copyFrom(new byte[1])));
+                request.getExportReplicaBuilder()
+                        .setFromKey(keyValue.getKey().concat(ByteString.copyFrom(new byte[1])));
             }
         } while (!page.isEmpty());
         return values;
@@ -357,7 +362,8 @@ public final class ScriptedCluster {
     /** Returns the nodes that have a set-aside replica of the group. */
     List<String> listSetAsideNodes(String endpoint, long groupId) {
         return getStatus(endpoint).getNodesList().stream()
-                .filter(node -> node.getSetAsideReplicasList().stream().anyMatch(replica -> replica.getGroupId() == groupId))
+                .filter(node ->
+                        node.getSetAsideReplicasList().stream().anyMatch(replica -> replica.getGroupId() == groupId))
                 .map(NodeStatus::getName)
                 .toList();
     }

@@ -20,7 +20,9 @@ class SetAsideReplicaTest {
 
     @BeforeEach
     void createGroup() {
-        groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6")).getRoute().getGroupId();
+        groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
         for (int index = 0; index < 15; index++) {
             expectedValues.put("key" + index, LARGE_VALUE);
         }
@@ -41,13 +43,17 @@ class SetAsideReplicaTest {
         for (int index = 0; index < 60; index++) {
             cluster.put(successorId, "filler", LARGE_VALUE);
         }
-        assertThat(cluster.getNode("n4").disk.listFiles()).filteredOn(name -> name.startsWith("wal-")).hasSizeLessThan(15);
+        assertThat(cluster.getNode("n4").disk.listFiles())
+                .filteredOn(name -> name.startsWith("wal-"))
+                .hasSizeLessThan(15);
         cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
         cluster.getNode("n4").reboot();
         cluster.runForMillis(5_000);
 
         assertThat(cluster.exportReplica("n1", "n4", groupId)).isEqualTo(expectedValues);
-        assertThat(cluster.offer(groupId, List.of("n4"), Requests.get("last")).getFailure().getCode())
+        assertThat(cluster.offer(groupId, List.of("n4"), Requests.get("last"))
+                        .getFailure()
+                        .getCode())
                 .isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
     }
 
@@ -60,8 +66,10 @@ class SetAsideReplicaTest {
         cluster.runForMillis(5_000);
 
         assertThat(cluster.listSetAsideNodes("n1", groupId)).containsExactly("n5", "n6");
-        assertThat(cluster.getNode("n4").disk.listFiles()).noneMatch(name -> name.startsWith("checkpoint-" + groupId + "-"));
-        assertThat(cluster.getNode("n5").disk.listFiles()).anyMatch(name -> name.startsWith("checkpoint-" + groupId + "-"));
+        assertThat(cluster.getNode("n4").disk.listFiles())
+                .noneMatch(name -> name.startsWith("checkpoint-" + groupId + "-"));
+        assertThat(cluster.getNode("n5").disk.listFiles())
+                .anyMatch(name -> name.startsWith("checkpoint-" + groupId + "-"));
     }
 
     @Test
@@ -88,7 +96,8 @@ class SetAsideReplicaTest {
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
         cluster.getNode("n6").start();
         cluster.runForMillis(10_000);
-        long successorId = cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long successorId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(10_000);
         return successorId;
