@@ -119,22 +119,22 @@ public final class WorkerFleet implements AutoCloseable {
     }
 
     /**
-     * Waits until the live workers serve every shard and have received no grant for {@code quietTime}. Returns false
-     * after {@code timeout}. A worker that exits meanwhile is replaced, as by an orchestrator.
+     * Waits until the live workers serve every shard and have had no grant or warm-up for {@code quietTime}. Returns
+     * false after {@code timeout}. A worker that exits meanwhile is replaced, as by an orchestrator.
      */
     public boolean waitUntilSettled(Duration quietTime, Duration timeout) throws InterruptedException {
         long startNanos = System.nanoTime();
         long quietSinceNanos = startNanos;
-        long grantCount = sumLiveValues(ShardApplication.GRANT_COUNT);
+        long moveCount = sumLiveValues(ShardApplication.MOVE_COUNT);
         while (System.nanoTime() - quietSinceNanos < quietTime.toNanos()) {
             if (System.nanoTime() - startNanos > timeout.plus(quietTime).toNanos()) {
                 return false;
             }
             Thread.sleep(POLL_INTERVAL);
             startWorkers(removeExitedWorkers());
-            long previousGrantCount = grantCount;
-            grantCount = sumLiveValues(ShardApplication.GRANT_COUNT);
-            if (grantCount != previousGrantCount
+            long previousMoveCount = moveCount;
+            moveCount = sumLiveValues(ShardApplication.MOVE_COUNT);
+            if (moveCount != previousMoveCount
                     || sumLiveValues(ShardApplication.SERVED_COUNT)
                             != launcher.workload().shardCount()) {
                 quietSinceNanos = System.nanoTime();

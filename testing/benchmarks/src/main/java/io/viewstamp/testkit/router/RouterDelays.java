@@ -44,7 +44,7 @@ public final class RouterDelays {
                                 Integer.parseInt(election.substring(prefix.length())),
                                 routerCount,
                                 grants.values(),
-                                recordsByElection.getOrDefault(election, List.of()));
+                                repeatUnchangedNames(recordsByElection.getOrDefault(election, List.of()), grants.values()));
                     }
                 });
         return delays;
@@ -68,6 +68,24 @@ public final class RouterDelays {
             }
             changes.add(new Change(knownNanos.longStream().reduce(grant.invokeNanos(), Math::min), knownNanos));
         }
+    }
+
+    /**
+     * A table without tokens may never change when a shard leaves a worker and returns. This adds a record at each
+     * grant to the worker that a router's table named at that time. Each router's records are in the order of time.
+     */
+    private static List<Operation> repeatUnchangedNames(List<Operation> records, Collection<Operation> grants) {
+        List<Operation> completed = new ArrayList<>(records);
+        for (Operation grant : grants) {
+            Map<String, Operation> latestByRouter = new HashMap<>();
+            records.stream()
+                    .filter(entry -> !entry.isOk() && entry.completeNanos() < grant.invokeNanos())
+                    .forEach(entry -> latestByRouter.put(entry.client(), entry));
+            latestByRouter.values().stream()
+                    .filter(entry -> grant.client().equals(entry.result().value()))
+                    .forEach(entry -> completed.add(entry.complete(entry.outcome(), entry.result(), grant.invokeNanos())));
+        }
+        return completed;
     }
 
     /** A record that names a worker stands for that worker's latest grant at the time. */

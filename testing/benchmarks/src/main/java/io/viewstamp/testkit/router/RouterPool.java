@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** The router processes of a run. Their tables are large, so they share no heap with the workers. */
 public final class RouterPool implements AutoCloseable {
-    static final int LOOPS_PER_PROCESS = 2;
+    static final int LOOPS_PER_PROCESS = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(RouterPool.class);
     private static final int MIN_ROUTERS_PER_PROCESS = 25;
@@ -40,8 +40,8 @@ public final class RouterPool implements AutoCloseable {
             Path logDirectory) {
         startedSettings = settings;
         int processCount = Math.min(MAX_PROCESS_COUNT, Math.ceilDiv(settings.routerCount(), MIN_ROUTERS_PER_PROCESS));
-        // The tables survive young collections, which would stop all routers of a process for as long as they copy.
-        List<String> jvmOptions = List.of("-XX:+UseZGC", "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
+        // A client copies its table for each change, which needs a collector without load barriers.
+        List<String> jvmOptions = List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + LOOPS_PER_PROCESS, "-Xmn512m", "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
         for (int index = 0; index < processCount; index++) {
             List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));
             command.addAll(ChildProcesses.buildCommand(

@@ -22,8 +22,8 @@ public final class ShardApplication implements AutoCloseable {
     /** The reported number of shards that this process serves. */
     public static final String SERVED_COUNT = "served";
 
-    /** The reported number of grants that it has received. */
-    public static final String GRANT_COUNT = "grants";
+    /** The reported number of grants that it has received and of warm-ups that it has begun. */
+    public static final String MOVE_COUNT = "moves";
 
     private static final long REPORT_INTERVAL_MILLIS = 250;
     private static final long RECORD_INTERVAL_MILLIS = 1000;
@@ -38,7 +38,7 @@ public final class ShardApplication implements AutoCloseable {
             new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
     private final Map<Integer, CompletableFuture<Void>> warmUps = new HashMap<>();
     private final Map<Integer, Grant> grants = new HashMap<>();
-    private long grantCount;
+    private long moveCount;
 
     private static final class Grant {
         final int shard;
@@ -77,6 +77,7 @@ public final class ShardApplication implements AutoCloseable {
     /** Loads the state of {@code shard}, unless that has begun already. Completes when it is loaded. */
     public synchronized CompletableFuture<Void> prepare(int shard) {
         return warmUps.computeIfAbsent(shard, _ -> {
+            moveCount++;
             CompletableFuture<Void> warmUp = new CompletableFuture<>();
             schedule(() -> warmUp.complete(null), workload.warmUpMillis());
             return warmUp;
@@ -98,7 +99,7 @@ public final class ShardApplication implements AutoCloseable {
             Futures.exitOnFailure(
                     new IllegalStateException("shard=" + shard + " was acquired twice without a release"));
         }
-        grantCount++;
+        moveCount++;
         store.recordGrant(grant.recorder, deadlineNanos.getAsLong(), GrantRecorder.OPEN);
         prepare(shard).thenRun(() -> readCheckpoint(grant)).exceptionally(Futures::exitOnFailure);
     }
@@ -175,7 +176,7 @@ public final class ShardApplication implements AutoCloseable {
         ReportingProcess.reportValue(
                 SERVED_COUNT,
                 grants.values().stream().filter(grant -> grant.serving).count());
-        ReportingProcess.reportValue(GRANT_COUNT, grantCount);
+        ReportingProcess.reportValue(MOVE_COUNT, moveCount);
         schedule(this::reportCounts, REPORT_INTERVAL_MILLIS);
     }
 

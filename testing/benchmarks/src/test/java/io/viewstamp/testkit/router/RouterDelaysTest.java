@@ -41,6 +41,19 @@ class RouterDelaysTest {
     }
 
     @Test
+    void tableWithoutTokensIsCurrentAgainWhenTheShardReturns() throws IOException {
+        RouterLog log = createLog(1);
+        recordGrant("a", 10);
+        log.recordWorkerName(0, SHARD, "a");
+        recordGrant("b", 20);
+        recordGrant("a", 30);
+
+        LatencyDistribution delays = readDelays(1).getDelaysBetween(0, Long.MAX_VALUE);
+        assertThat(delays.getCount()).isEqualTo(3);
+        assertThat(delays.getFailedCount()).isZero();
+    }
+
+    @Test
     void expectsExactlyTheRoutersThatRecordAShard() throws IOException {
         RouterLog log = createLog(5000);
         recordGrant("a", 10);
@@ -62,7 +75,7 @@ class RouterDelaysTest {
     }
 
     private void recordGrant(String worker, long token) throws IOException {
-        try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, worker)) {
+        try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, worker + token)) {
             GrantRecorder recorder = new GrantRecorder(writer, worker, "n", "shards/" + SHARD, token);
             recorder.recordInterval(recorder.getStartNanos(), GrantRecorder.RESIGNED, recorder.getStartNanos());
         }
