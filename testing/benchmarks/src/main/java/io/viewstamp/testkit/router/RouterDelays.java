@@ -44,7 +44,8 @@ public final class RouterDelays {
                                 Integer.parseInt(election.substring(prefix.length())),
                                 routerCount,
                                 grants.values(),
-                                repeatUnchangedNames(recordsByElection.getOrDefault(election, List.of()), grants.values()));
+                                repeatUnchangedNames(
+                                        recordsByElection.getOrDefault(election, List.of()), grants.values()));
                     }
                 });
         return delays;
@@ -83,7 +84,8 @@ public final class RouterDelays {
                     .forEach(entry -> latestByRouter.put(entry.client(), entry));
             latestByRouter.values().stream()
                     .filter(entry -> grant.client().equals(entry.result().value()))
-                    .forEach(entry -> completed.add(entry.complete(entry.outcome(), entry.result(), grant.invokeNanos())));
+                    .forEach(entry ->
+                            completed.add(entry.complete(entry.outcome(), entry.result(), grant.invokeNanos())));
         }
         return completed;
     }

@@ -41,7 +41,11 @@ public final class RouterPool implements AutoCloseable {
         startedSettings = settings;
         int processCount = Math.min(MAX_PROCESS_COUNT, Math.ceilDiv(settings.routerCount(), MIN_ROUTERS_PER_PROCESS));
         // A client copies its table for each change, which needs a collector without load barriers.
-        List<String> jvmOptions = List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + LOOPS_PER_PROCESS, "-Xmn512m", "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
+        List<String> jvmOptions = List.of(
+                "-XX:+UseParallelGC",
+                "-XX:ParallelGCThreads=" + LOOPS_PER_PROCESS,
+                "-Xmn512m",
+                "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
         for (int index = 0; index < processCount; index++) {
             List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));
             command.addAll(ChildProcesses.buildCommand(
