@@ -3,6 +3,8 @@ const net = require('net');
 const { Etcd3 } = require('etcd3');
 
 const [host, port] = process.argv[2].split(':');
+const key = `broken-${process.argv[3]}`;
+const faultHandling = process.argv[3] === 'no-retries' ? { global: require('cockatiel').noop } : undefined;
 const links = [];
 const proxy = net.createServer(downstream => {
   const upstream = net.connect(port, host);
@@ -13,13 +15,13 @@ const proxy = net.createServer(downstream => {
 
 proxy.listen(0, '127.0.0.1', async () => {
   const observer = new Etcd3({ hosts: process.argv[2] });
-  const writer = new Etcd3({ hosts: `127.0.0.1:${proxy.address().port}` });
-  await writer.get('broken');
+  const writer = new Etcd3({ hosts: `127.0.0.1:${proxy.address().port}`, faultHandling });
+  await writer.get(key);
   links.forEach(link => link.upstream.unpipe());
-  const put = writer.put('broken').value('value').exec().catch(() => {});
-  while (!(await observer.get('broken').exists()));
+  const put = writer.put(key).value('value').exec().catch(() => {});
+  while (!(await observer.get(key).exists()));
   links.forEach(link => link.downstream.destroy());
   await put;
-  console.log(`version=${(await observer.get('broken').exec()).kvs[0].version}`);
+  console.log(`version=${(await observer.get(key).exec()).kvs[0].version}`);
   process.exit(0);
 });

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Protocol messages in and out, with the routing, retries and typed errors of {@link Namespace}. */
 public interface RawNamespace {
-    /** Sends a read or {@code renew_sessions}. The client sets the request's id and group id. */
+    /** Sends a request that is neither a write nor a stream. The client sets the request's id and group id. */
     CompletableFuture<Response> call(Request request);
 
     /** Executes {@code command} at most once, in call order with the client's other writes. */
@@ -22,8 +22,14 @@ public interface RawNamespace {
      * use index 0. Each index takes an entry in the namespace's client table, so use few.
      */
     default CompletableFuture<CommandResult> execute(Command command, int pipelineIndex) {
-        return execute(command);
+        return execute(command, pipelineIndex, Request.getDefaultInstance());
     }
+
+    /**
+     * As {@link #execute(Command, int)}, and merges {@code extraFields} into the request of each attempt. They do not count
+     * against the size limit of {@code command}, and may take at most 48 bytes.
+     */
+    CompletableFuture<CommandResult> execute(Command command, int pipelineIndex, Request extraFields);
 
     /**
      * Opens a watch that resumes by revision. The listener's first response has no events and confirms the watch; a

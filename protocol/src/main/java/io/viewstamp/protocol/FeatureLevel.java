@@ -87,6 +87,9 @@ public final class FeatureLevel {
     /** A client's compaction succeeds although an automatic one has passed its revision. */
     public static final int OVERTAKEN_COMPACTIONS = 4;
 
+    /** The primary grants release tickets, and execution no longer records acquisitions. */
+    public static final int RELEASE_TICKETS = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node or client of {@code ownLevel} works: that of the previous release. */

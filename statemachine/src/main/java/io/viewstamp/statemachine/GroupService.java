@@ -13,10 +13,11 @@ import java.util.function.ToLongFunction;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */
 public interface GroupService {
-    /** Returns true for a request that uses the log or the session timers. */
+    /** Returns true for a request that uses the log, the session timers or the release tickets. */
     static boolean needsPrimary(ClientRequest request) {
         return switch (request.getBodyCase()) {
-            case WRITE, RENEW_SESSIONS, GET_SESSION -> true;
+            case WRITE, RENEW_SESSIONS, GET_SESSION, ACQUIRE_TICKET, RETURN_TICKET -> true;
+            case RANGE, READ_TXN, LIST_SESSIONS -> request.releaseBarrier() != 0;
             default -> false;
         };
     }

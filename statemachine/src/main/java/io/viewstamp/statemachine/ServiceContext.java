@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated log and the clock, as a {@link GroupService} uses them. No method calls back synchronously. */
@@ -11,6 +12,9 @@ public interface ServiceContext {
 
     /** Returns the monotonic clock. */
     long getNanoTime();
+
+    /** Only the primary's decisions may depend on it, never an execution. */
+    RandomGenerator getRandom();
 
     /** Returns true while the node refuses all requests of clients to this replica, renewals included. */
     default boolean isRefusingClients() {

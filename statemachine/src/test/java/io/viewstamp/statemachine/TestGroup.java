@@ -24,7 +24,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Two replicas on one log, with a manual clock. The test decides when entries commit and confirmations arrive. */
@@ -33,6 +35,7 @@ public final class TestGroup implements ServiceContext {
     public static final long TICK_MILLIS = 20;
 
     private final NamespaceOptions options;
+    private final RandomGenerator ticketRandom = new SplittableRandom(1);
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
@@ -74,6 +77,11 @@ public final class TestGroup implements ServiceContext {
         TestGroup group = new TestGroup(options);
         group.execute(activate(1, 0, quotaBytes));
         return group;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return ticketRandom;
     }
 
     @Override

@@ -96,6 +96,10 @@ public final class ClientConnection extends ChannelDuplexHandler {
         return pings.startRoundTrip();
     }
 
+    boolean arePingsStalled() {
+        return pings != null && pings.isStalled();
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         loopConnections.addConnection(this);

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.protocol.ReleaseTickets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,19 @@ final class ClientPings extends Http2FrameListenerDecorator {
             "the call was not applied, because its client acknowledged no HTTP/2 PING within timeout_millis="
                     + Keyspace.TIMEOUT.toMillis());
 
+    /** A client whose PING is unacknowledged for longer counts as stalled. */
+    private static final long MAX_PENDING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** After a longer round trip, a release ticket would probably expire before the next acknowledgement. */
+    private static final long MAX_ROUND_TRIP_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(ReleaseTickets.MAX_LIFETIME_MILLIS) * 3 / 4;
+
     private final Http2ConnectionHandler handler;
     private final ChannelHandlerContext context;
     private @Nullable CompletableFuture<Boolean> sentPing;
     private @Nullable CompletableFuture<Boolean> nextPing;
+    private long sentNanos;
+    private long lastRoundTripNanos;
 
     /** {@code channel} must be open. */
     ClientPings(Channel channel, Http2ConnectionHandler handler) {
@@ -62,10 +72,17 @@ final class ClientPings extends Http2FrameListenerDecorator {
         return result;
     }
 
+    /** Returns true if the PING in flight is overdue, or the last one was acknowledged too late for a release ticket. */
+    boolean isStalled() {
+        return lastRoundTripNanos > MAX_ROUND_TRIP_NANOS
+                || (sentPing != null && System.nanoTime() - sentNanos > MAX_PENDING_NANOS);
+    }
+
     private void sendNextPing() {
         sentPing = nextPing;
         nextPing = null;
         if (sentPing != null) {
+            sentNanos = System.nanoTime();
             var _ = handler.encoder().writePing(context, false, PAYLOAD, context.newPromise());
             context.flush();
         }
@@ -75,6 +92,7 @@ final class ClientPings extends Http2FrameListenerDecorator {
     public void onPingAckRead(ChannelHandlerContext readContext, long payload) throws Http2Exception {
         CompletableFuture<Boolean> ping = sentPing;
         if (payload == PAYLOAD && ping != null) {
+            lastRoundTripNanos = System.nanoTime() - sentNanos;
             sendNextPing();
             ping.complete(true);
         } else {

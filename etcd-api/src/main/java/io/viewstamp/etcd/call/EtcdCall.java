@@ -119,6 +119,11 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
                 });
     }
 
+    /** Returns true if the client of this connection does not acknowledge PINGs promptly. */
+    public boolean isClientStalled() {
+        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE)).arePingsStalled();
+    }
+
     void markAsWrite() {
         isWrite = true;
     }

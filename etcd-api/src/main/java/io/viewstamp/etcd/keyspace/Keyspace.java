@@ -19,6 +19,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One namespace as etcd clients see it. Offers no access to lifecycle commands or to administration. */
@@ -108,8 +110,22 @@ public final class Keyspace {
                         memberId);
     }
 
+    /** Reads the current state of keys or leases, after each pending release of them has executed or lost its ticket. */
+    public CompletableFuture<Response> readAfterReleases(Request.Builder request) {
+        return retryWhileDelayed(Context.current(), barrier -> read(request.setReleaseBarrier(barrier)));
+    }
+
+    /** Ignores pending releases, so the result must not tell a client that it still has a key or lease. */
     public CompletableFuture<Response> read(Request.Builder request) {
         return namespace.getRaw().call(request.build());
+    }
+
+    /** Lets the calls that wait for the unused {@code ticket} proceed. If this request fails, the ticket expires. */
+    public void returnTicket(long ticket) {
+        var _ = namespace
+                .withTimeout(Duration.ofMillis(ReleaseTickets.MAX_LIFETIME_MILLIS))
+                .getRaw()
+                .call(Request.newBuilder().setReturnTicket(ticket).build());
     }
 
     /** Renews no session. That needs a quorum as a read does, but does not wait for a long write. */
@@ -117,37 +133,50 @@ public final class Keyspace {
         return read(Request.newBuilder().setRenewSessions(RenewSessionsRequest.getDefaultInstance()));
     }
 
+    /** As {@link #execute(Command.Builder, Context)}, for the current gRPC call. */
     public CompletableFuture<CommandResult> execute(Command.Builder command) {
+        return execute(command, Context.current());
+    }
+
+    /** Executes {@code command} after the pending releases of its keys, and after the delays of {@link #retryWhileDelayed}. */
+    public CompletableFuture<CommandResult> execute(Command.Builder command, Context call) {
         Command message = command.build();
-        return namespace.getRaw().execute(message, WriteClass.classifyCommand(message).pipelineIndex);
+        return retryWhileDelayed(
+                call, barrier -> executeOnce(message, Request.newBuilder().setReleaseBarrier(barrier)));
+    }
+
+    /** Merges {@code extraFields} into the write request. Does not repeat {@code command} after a refusal. */
+    public CompletableFuture<CommandResult> executeOnce(Command command, Request.Builder extraFields) {
+        return namespace
+                .getRaw()
+                .execute(command, WriteClass.classifyCommand(command).pipelineIndex, extraFields.build());
     }
 
     /**
-     * Repeats {@code command} while the grant delay after a restore or forced recovery refuses it, for as long as the
-     * current gRPC call can still receive the result.
+     * Repeats {@code attempt} while a release ticket or the wait after a restore or forced recovery refuses it, for as long as
+     * {@code call} can still receive the result. {@code attempt} receives its release_barrier. Between attempts a call has no
+     * request in the embedded client, so it blocks neither a write pipeline nor a congestion window.
      */
-    public CompletableFuture<CommandResult> executeAfterGrantDelay(Command.Builder command) {
-        return executeAfterGrantDelay(command, Context.current());
-    }
-
-    public CompletableFuture<CommandResult> executeAfterGrantDelay(Command.Builder command, Context call) {
-        CompletableFuture<CommandResult> result = new CompletableFuture<>();
-        attemptCommand(command, call, result);
+    public <T> CompletableFuture<T> retryWhileDelayed(Context call, LongFunction<CompletableFuture<T>> attempt) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        startAttempt(call, attempt, ReleaseTickets.INITIAL_BARRIER, result);
         return result;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task completes result.
-    private void attemptCommand(Command.Builder command, Context call, CompletableFuture<CommandResult> result) {
-        Futures.onCompletion(execute(command), result::complete, error -> {
-            if (error instanceof ViewstampException refusal && Keyspace.isGrantDelay(refusal.getFailure())) {
+    private <T> void startAttempt(
+            Context call, LongFunction<CompletableFuture<T>> attempt, long barrier, CompletableFuture<T> result) {
+        Futures.onCompletion(attempt.apply(barrier), result::complete, error -> {
+            if (error instanceof ViewstampException refusal && isGrantDelay(refusal.getFailure())) {
                 long delayMillis = refusal.getFailure().getRetryDelayMillis();
+                long nextBarrier = refusal.getFailure().getReleaseBarrier();
                 Deadline deadline = call.getDeadline();
                 if (deadline == null || deadline.timeRemaining(TimeUnit.MILLISECONDS) > 2 * delayMillis) {
                     Runnable retry = () -> {
                         if (call.isCancelled()) {
                             result.completeExceptionally(error);
                         } else {
-                            attemptCommand(command, call, result);
+                            startAttempt(call, attempt, nextBarrier == 0 ? barrier : nextBarrier, result);
                         }
                     };
                     schedule(retry, Duration.ofMillis(delayMillis));

@@ -71,7 +71,7 @@ enum WriteClass {
     }
 
     private static WriteClass classifyPut(PutRequest put) {
-        if (put.getReturnPrevious() || (put.getKeepValue() && !put.getReacquiresLock())) {
+        if (put.getReturnPrevious() || put.getKeepValue()) {
             return LARGE;
         }
         return put.getSessionId() == 0 ? SMALL : LEASE;

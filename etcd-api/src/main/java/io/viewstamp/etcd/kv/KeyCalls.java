@@ -22,18 +22,8 @@ public final class KeyCalls {
     private KeyCalls() {}
 
     public static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {
-        return keyspace.executeAfterGrantDelay(Command.newBuilder().setPut(NativeRequests.toPut(request)))
+        return keyspace.execute(Command.newBuilder().setPut(NativeRequests.toPut(request)))
                 .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
-    }
-
-    /** From feature level 3, fails with FENCED if {@code request} selects a single key and that has a lease. */
-    public static CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(
-            Keyspace keyspace, Etcd.DeleteRangeRequest request) {
-        return keyspace.execute(Command.newBuilder()
-                        .setDeleteRange(NativeRequests.toDeleteRange(request))
-                        .setMaxAcquisitionRevision(0))
-                .thenApply(result -> EtcdResponses.toDeleteRange(
-                        result.getDeleteRange(), keyspace.createHeader(result.getRevision())));
     }
 
     public static CompletableFuture<Etcd.TxnResponse> executeTxn(
@@ -42,7 +32,8 @@ public final class KeyCalls {
             Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         TxnRequest.Builder txn = NativeRequests.toTxn(request);
         CompletableFuture<TxnResponse> response = isReadOnly(request)
-                ? keyspace.read(Request.newBuilder().setReadTxn(txn)).thenApply(Response::getReadTxn)
+                ? keyspace.readAfterReleases(Request.newBuilder().setReadTxn(txn))
+                        .thenApply(Response::getReadTxn)
                 : commandExecutor.apply(Command.newBuilder().setTxn(txn)).thenApply(CommandResult::getTxn);
         return response.thenApply(result -> EtcdResponses.toTxn(result, keyspace.createHeader(result.getRevision())));
     }

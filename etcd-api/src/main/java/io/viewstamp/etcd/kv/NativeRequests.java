@@ -13,15 +13,7 @@ import io.viewstamp.protocol.TxnRequest;
 
 /** Translates etcd's key requests. Rejects those whose error in etcd has no native counterpart. */
 public final class NativeRequests {
-    /** An upper bound of the tags, lengths and numbers that a node adds to a transaction. */
-    private static final int MAX_TXN_OVERHEAD_BYTES = 16 * 1024;
-
     private NativeRequests() {}
-
-    /** Returns true if the native request certainly fits after the addition of keys with {@code addedKeyBytes} in all. */
-    public static boolean fitsRequestLimit(Etcd.TxnRequest request, int addedKeyBytes) {
-        return request.getSerializedSize() + addedKeyBytes + MAX_TXN_OVERHEAD_BYTES <= Limits.MAX_REQUEST_BYTES;
-    }
 
     static RangeRequest.Builder toRange(Etcd.RangeRequest request) {
         if (request.getSortOrder() == Etcd.RangeRequest.SortOrder.UNRECOGNIZED) {

@@ -86,7 +86,7 @@ public final class RangeCall {
             long remainingKeyCount = request.getLimit() == 0 ? Long.MAX_VALUE : request.getLimit() - receivedKeyCount;
             range.setLimit(Math.min(PAGE_KEY_COUNT, remainingKeyCount));
         }
-        return keyspace.read(Request.newBuilder().setRange(range)).thenApply(Response::getRange);
+        return keyspace.readAfterReleases(Request.newBuilder().setRange(range)).thenApply(Response::getRange);
     }
 
     private void addKeys(RangeResponse page, Etcd.RangeResponse.Builder target) {

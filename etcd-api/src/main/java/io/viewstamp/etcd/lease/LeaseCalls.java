@@ -36,7 +36,7 @@ public final class LeaseCalls {
         long id = request.getId() != 0
                 ? request.getId()
                 : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        return keyspace.executeAfterGrantDelay(Command.newBuilder()
+        return keyspace.execute(Command.newBuilder()
                         .setOpenSession(OpenSessionRequest.newBuilder()
                                 .setSessionId(id)
                                 .setTtlMillis(TimeUnit.SECONDS.toMillis(ttlSeconds))))
@@ -58,7 +58,7 @@ public final class LeaseCalls {
         Etcd.LeaseTimeToLiveResponse.Builder response =
                 Etcd.LeaseTimeToLiveResponse.newBuilder().setId(request.getId());
         return Futures.recoverFrom(
-                keyspace.read(Request.newBuilder()
+                keyspace.readAfterReleases(Request.newBuilder()
                                 .setGetSession(GetSessionRequest.newBuilder()
                                         .setSessionId(request.getId())
                                         .setWithKeys(request.getKeys())))
@@ -76,7 +76,8 @@ public final class LeaseCalls {
     }
 
     public static CompletableFuture<Etcd.LeaseLeasesResponse> listLeases(Keyspace keyspace) {
-        return keyspace.read(Request.newBuilder().setListSessions(ListSessionsRequest.getDefaultInstance()))
+        return keyspace.readAfterReleases(
+                        Request.newBuilder().setListSessions(ListSessionsRequest.getDefaultInstance()))
                 .thenApply(Response::getListSessions)
                 .thenApply(sessions -> {
                     Etcd.LeaseLeasesResponse.Builder response = Etcd.LeaseLeasesResponse.newBuilder()

@@ -34,7 +34,8 @@ public final class ObserveHandler extends WaitingHandler<Etcd.LeaderRequest, Etc
     @Override
     void readState(long changeRevision) {
         RangeRequest.Builder request = QueueCalls.selectFirstCandidate(name).setRevision(changeRevision);
-        continueOrRetry(keyspace.read(Request.newBuilder().setRange(request)), response -> {
+        Request.Builder read = Request.newBuilder().setRange(request);
+        continueOrRetry(changeRevision == 0 ? keyspace.readAfterReleases(read) : keyspace.read(read), response -> {
             RangeResponse range = response.getRange();
             long revision = changeRevision == 0 ? range.getRevision() : changeRevision;
             WatchRequest.Builder watch = WatchRequest.newBuilder().setStartRevision(revision + 1);

@@ -47,7 +47,7 @@ public final class QueueCalls {
     }
 
     public static CompletableFuture<Etcd.LeaderResponse> getLeader(Keyspace keyspace, Etcd.LeaderRequest request) {
-        return keyspace.read(Request.newBuilder().setRange(selectFirstCandidate(request.getName())))
+        return keyspace.readAfterReleases(Request.newBuilder().setRange(selectFirstCandidate(request.getName())))
                 .thenApply(Response::getRange)
                 .thenApply(range -> {
                     if (range.getKeyValuesCount() == 0) {
@@ -85,7 +85,7 @@ public final class QueueCalls {
         if (leader.getKey().isEmpty()) {
             throw EtcdErrors.LEADER_KEY_MISSING.asRuntimeException();
         }
-        return keyspace.executeAfterGrantDelay(Command.newBuilder()
+        return keyspace.execute(Command.newBuilder()
                         .setTxn(TxnRequest.newBuilder()
                                 .addCompares(Compare.newBuilder()
                                         .setKey(leader.getKey())

@@ -71,8 +71,7 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 PutRequest.newBuilder()
                         .setKey(QueueCalls.getCandidateKey(name, lease))
                         .setValue(value)
-                        .setSessionId(lease)
-                        .setReacquiresLock(true),
+                        .setSessionId(lease),
                 Compare.newBuilder().setModRevision(0));
     }
 
@@ -88,7 +87,7 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 .addSuccess(QueueCalls.selectKey(put.getKey()))
                 .addFailure(QueueCalls.selectKey(put.getKey()));
         CompletableFuture<CommandResult> write =
-                keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), requireNonNull(callContext));
+                keyspace.execute(Command.newBuilder().setTxn(txn), requireNonNull(callContext));
         call.retainRequestDuring(write);
         Futures.onCompletion(
                 write,
@@ -181,7 +180,7 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 .addCompares(Compare.newBuilder().setKey(candidate.getKey()).setModRevision(candidate.getModRevision()))
                 .addSuccess(deletion);
         long lease = candidate.getSessionId();
-        Futures.onCompletion(keyspace.execute(Command.newBuilder().setTxn(txn)), _ -> {}, error -> {
+        Futures.onCompletion(keyspace.execute(Command.newBuilder().setTxn(txn), Context.ROOT), _ -> {}, error -> {
             boolean isTransient =
                     error instanceof UnavailableException || Futures.hasCode(error, FailureCode.OUTCOME_UNKNOWN);
             if (isTransient && !call.isNodeStopping()) {

@@ -70,8 +70,7 @@ class KeyspaceTest {
                 Command.newBuilder().setRevokeSession(SessionRef.getDefaultInstance()),
                 Command.newBuilder().setPut(createPut(0, 7)),
                 createTxn(
-                        TxnOperation.newBuilder()
-                                .setPut(createPut(0, 7).setKeepValue(true).setReacquiresLock(true)),
+                        TxnOperation.newBuilder().setPut(createPut(0, 7)),
                         get,
                         TxnOperation.newBuilder().setRange(QueueCalls.selectFirstCandidate(copyFromUtf8("lock")))));
         int deletionIndex = findCommonPipeline(
@@ -87,7 +86,7 @@ class KeyspaceTest {
     }
 
     @Test
-    void proclaimIsRepeatedDuringAnAcquisitionDelay() {
+    void proclaimIsRepeatedWhileATicketDelaysIt() {
         ViewstampException refusal = ViewstampException.from(Failure.newBuilder()
                 .setCode(FailureCode.FAILED_PRECONDITION)
                 .setRetryDelayMillis(50)

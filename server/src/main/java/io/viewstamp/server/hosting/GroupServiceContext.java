@@ -14,6 +14,7 @@ import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.ServiceContext;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the state machine of one group its replica, its loop and the admission of its writes. */
@@ -88,6 +89,11 @@ final class GroupServiceContext implements ServiceContext {
     @Override
     public long submit(byte[] command) {
         return group.getReplica().submit(command);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return loop.getRandom();
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.viewstamp.statemachine.admission;
 
+import static io.viewstamp.protocol.TxnOperations.containsOperation;
 import static io.viewstamp.statemachine.commands.CommandHandlers.getHandler;
-import static io.viewstamp.statemachine.keys.TxnOperations.containsOperation;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;

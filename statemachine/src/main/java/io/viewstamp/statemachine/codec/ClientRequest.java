@@ -19,6 +19,14 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
 
     int timeoutMillis();
 
+    default long releaseBarrier() {
+        return 0;
+    }
+
+    default long releaseTicket() {
+        return 0;
+    }
+
     Request.BodyCase getBodyCase();
 
     /** Is free only for a {@link General} request. */
@@ -59,9 +67,10 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
         int writeLength = reader.skipBytes(Request.WRITE_FIELD_NUMBER);
         int writeOffset = reader.getPosition() - writeLength;
         int timeoutMillis = (int) reader.readVarint(Request.TIMEOUT_MILLIS_FIELD_NUMBER);
+        long releaseBarrier = reader.readVarint(Request.RELEASE_BARRIER_FIELD_NUMBER);
         KeyWrite write =
                 reader.isComplete() ? KeyWrite.tryDecode(LogEntries.wrapWrite(buffer, writeOffset, writeLength)) : null;
-        return write == null ? null : new Put(id, groupId, timeoutMillis, write);
+        return write == null ? null : new Put(id, groupId, timeoutMillis, releaseBarrier, write);
     }
 
     /** A range request with no field but a valid key. */
@@ -81,7 +90,7 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
     }
 
     /** A put, a compare-and-set or a fenced write. */
-    record Put(long id, long groupId, int timeoutMillis, KeyWrite write) implements ClientRequest {
+    record Put(long id, long groupId, int timeoutMillis, long releaseBarrier, KeyWrite write) implements ClientRequest {
         @Override
         public Request.BodyCase getBodyCase() {
             return Request.BodyCase.WRITE;
@@ -113,6 +122,16 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
         }
 
         @Override
+        public long releaseBarrier() {
+            return message.getReleaseBarrier();
+        }
+
+        @Override
+        public long releaseTicket() {
+            return message.getReleaseTicket();
+        }
+
+        @Override
         public Request.BodyCase getBodyCase() {
             return message.getBodyCase();
         }
@@ -127,6 +146,7 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
         return Request.newBuilder()
                 .setId(request.id())
                 .setGroupId(request.groupId())
-                .setTimeoutMillis(request.timeoutMillis());
+                .setTimeoutMillis(request.timeoutMillis())
+                .setReleaseBarrier(request.releaseBarrier());
     }
 }

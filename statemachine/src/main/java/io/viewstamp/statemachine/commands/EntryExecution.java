@@ -2,7 +2,7 @@ package io.viewstamp.statemachine.commands;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.format.LogEntry;
-import io.viewstamp.statemachine.legacy.AcquisitionLimit;
+import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.work.ResumableTask;
@@ -70,8 +70,8 @@ public final class EntryExecution {
         suspendedTask = null;
     }
 
-    void revokeSessions(Supplier<List<Session>> selector, AcquisitionLimit limit) {
-        deleteSessionKeys(selector, limit, revokedSessions -> {
+    void revokeSessions(Supplier<List<Session>> selector, DeletionGuard guard) {
+        deleteSessionKeys(selector, guard, revokedSessions -> {
             state.elections.holdGrants(revokedSessions, opNumber);
             revokedSessions.forEach(session -> endSession(session, false));
         });
@@ -80,14 +80,13 @@ public final class EntryExecution {
     /**
      * Calls {@code selector} in the first step of the entry, and {@code onDeleted} in the last.
      *
-     * @param limit requires exactly one session, unless it is {@link AcquisitionLimit#UNLIMITED}
+     * @param guard requires exactly one session, unless it is {@link DeletionGuard#NONE}
      */
-    void deleteSessionKeys(
-            Supplier<List<Session>> selector, AcquisitionLimit limit, Consumer<List<Session>> onDeleted) {
+    void deleteSessionKeys(Supplier<List<Session>> selector, DeletionGuard guard, Consumer<List<Session>> onDeleted) {
         advanceTask(
                 () -> {
                     List<Session> selected = selector.get();
-                    Iterator<ByteString> uncheckedKeys = limit.isUnlimited()
+                    Iterator<ByteString> uncheckedKeys = !guard.canFail(false)
                             ? Collections.emptyIterator()
                             : state.keys.getSessionKeys(selected.getFirst().id).iterator();
                     return stepBudget -> {
@@ -97,7 +96,7 @@ public final class EntryExecution {
                             }
                             ByteString key = uncheckedKeys.next();
                             stepBudget.chargeRecord(key.size());
-                            limit.checkKey(state.acquisitions, key);
+                            guard.checkKey(state.keys, key);
                         }
                         return selected.stream()
                                         .allMatch(session -> state.keys.deleteSessionKeys(session.id, stepBudget))

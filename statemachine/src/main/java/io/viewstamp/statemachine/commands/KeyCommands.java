@@ -1,10 +1,10 @@
 package io.viewstamp.statemachine.commands;
 
+import static io.viewstamp.protocol.TxnOperations.containsOperation;
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateKeyRange;
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validatePut;
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateTxn;
-import static io.viewstamp.statemachine.keys.TxnOperations.containsOperation;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -17,8 +17,6 @@ import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.keys.ResponseLimit;
-import io.viewstamp.statemachine.keys.TxnOperations;
-import io.viewstamp.statemachine.legacy.AcquisitionLimit;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.EnumSet;
 import java.util.Set;
@@ -59,11 +57,8 @@ final class KeyCommands implements CommandHandler {
                         state, command.getPut(), false, new ResponseLimit(state.settings), execution.getBudget()));
             case DELETE_RANGE ->
                 execution.advanceTask(
-                        () -> AcquisitionLimit.fromCommand(state.acquisitions, command)
-                                .startDeletion(
-                                        state.acquisitions,
-                                        command.getDeleteRange(),
-                                        new ResponseLimit(state.settings)),
+                        () -> PersistentKeyGuard.selectGuard(state, command)
+                                .startDeletion(state.keys, command.getDeleteRange(), new ResponseLimit(state.settings)),
                         result::setDeleteRange);
             case TXN ->
                 execution.advanceTask(
@@ -71,13 +66,9 @@ final class KeyCommands implements CommandHandler {
                                 state,
                                 state.keys.liveReader,
                                 command.getTxn(),
-                                AcquisitionLimit.fromCommand(state.acquisitions, command)),
+                                PersistentKeyGuard.selectGuard(state, command)),
                         response -> {
-                            TxnOperations.forEachOperation(
-                                    command.getTxn(),
-                                    operation -> state.acquisitions.recordAcquisition(
-                                            operation.getPut().getKey(),
-                                            Transaction.resolveSessionId(state, operation.getPut())));
+                            state.acquisitions.recordAcquisitions(command.getTxn());
                             result.setTxn(response);
                         });
             case COMPACT -> compactHistory(state, command.getCompact().getRevision());

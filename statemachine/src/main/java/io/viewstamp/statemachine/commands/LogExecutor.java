@@ -14,8 +14,8 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
+import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.legacy.AcquisitionLimit;
 import io.viewstamp.statemachine.namespace.GrantDelay;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
@@ -112,7 +112,7 @@ public final class LogExecutor {
             if (succeeds) {
                 state.checkKeyOwner(write.key(), write.value(), write.sessionId(), write.isConditional());
                 state.keys.put(write.key(), previous, write.value(), write.sessionId());
-                state.acquisitions.recordRewrite(previous, write.sessionId(), false);
+                state.recordRewrite(previous, write.sessionId(), false);
             }
             if (write.isConditional() && write.sessionId() != 0) {
                 state.acquisitions.recordAcquisition(ByteString.copyFrom(write.key()), write.sessionId());
@@ -151,7 +151,7 @@ public final class LogExecutor {
             case EXPIRE_SESSIONS ->
                 execution.deleteSessionKeys(
                         () -> findSessions(entry.getExpireSessions()),
-                        AcquisitionLimit.UNLIMITED,
+                        DeletionGuard.NONE,
                         expired -> expired.forEach(session -> execution.endSession(session, true)));
             case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(state.sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> {

@@ -7,7 +7,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
-import io.viewstamp.statemachine.legacy.AcquisitionLimit;
+import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.GrantDelay;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
@@ -59,12 +59,12 @@ final class SessionCommands implements CommandHandler {
             case CLOSE_SESSION ->
                 execution.deleteSessionKeys(
                         () -> List.of(state.sessions.getSession(command.getCloseSession())),
-                        AcquisitionLimit.UNLIMITED,
+                        DeletionGuard.NONE,
                         closed -> execution.endSession(closed.getFirst(), false));
             case REVOKE_SESSION ->
                 execution.revokeSessions(
                         () -> List.of(state.sessions.getSession(command.getRevokeSession())),
-                        AcquisitionLimit.fromCommand(state.acquisitions, command));
+                        PersistentKeyGuard.selectGuard(state, command));
             default -> throw CommandHandler.newForeignCommandException(command);
         }
     }

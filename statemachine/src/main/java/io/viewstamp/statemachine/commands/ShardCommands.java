@@ -11,7 +11,7 @@ import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
-import io.viewstamp.statemachine.legacy.AcquisitionLimit;
+import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.shards.ShardRequestValidator;
 import java.util.EnumSet;
@@ -78,8 +78,7 @@ final class ShardCommands implements CommandHandler {
                         request.getShardSet(), state.sessions.getSession(request.getSession()));
             }
             case MANAGE_SHARD_SET ->
-                execution.revokeSessions(
-                        () -> state.shardSets.manage(command.getManageShardSet()), AcquisitionLimit.UNLIMITED);
+                execution.revokeSessions(() -> state.shardSets.manage(command.getManageShardSet()), DeletionGuard.NONE);
             default -> throw CommandHandler.newForeignCommandException(command);
         }
     }

@@ -3,7 +3,6 @@ package io.viewstamp.statemachine.commands;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.PutResponse;
@@ -12,13 +11,13 @@ import io.viewstamp.protocol.TxnOperationResult;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.KeyReader;
 import io.viewstamp.statemachine.keys.KeyTree;
 import io.viewstamp.statemachine.keys.RangeRead;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.keys.ResponseLimit;
-import io.viewstamp.statemachine.legacy.AcquisitionLimit;
 import io.viewstamp.statemachine.legacy.LockKeys;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.work.ResumableTask;
@@ -34,7 +33,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
     private final NamespaceState state;
     private final KeyReader reader;
     private final ResponseLimit limit;
-    private final AcquisitionLimit acquisitionLimit;
+    private final DeletionGuard guard;
 
     /** Evaluated at the start, because elections may change between the steps of a read. */
     private final Set<Fence> currentFences = new HashSet<>();
@@ -42,12 +41,12 @@ public final class Transaction implements ResumableTask<TxnResponse> {
     private final Branch root;
 
     public Transaction(NamespaceState state, KeyReader reader, TxnRequest request) {
-        this(state, reader, request, AcquisitionLimit.UNLIMITED);
+        this(state, reader, request, DeletionGuard.NONE);
     }
 
-    Transaction(NamespaceState state, KeyReader reader, TxnRequest request, AcquisitionLimit acquisitionLimit) {
+    Transaction(NamespaceState state, KeyReader reader, TxnRequest request, DeletionGuard guard) {
         this.state = state;
-        this.acquisitionLimit = acquisitionLimit;
+        this.guard = guard;
         this.reader = reader;
         this.limit = new ResponseLimit(state.settings);
         this.root = new Branch(request, false);
@@ -148,8 +147,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
                 case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
                 case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
                 case DELETE_RANGE ->
-                    acquisitionLimit
-                            .startDeletion(state.acquisitions, next.getDeleteRange(), limit)
+                    guard.startDeletion(state.keys, next.getDeleteRange(), limit)
                             .mapResult(result::setDeleteRange);
                 case TXN -> nestedBranches.remove().mapResult(result::setTxn);
                 case BODY_NOT_SET -> throw new IllegalStateException("a logged operation has no known body");
@@ -179,7 +177,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
                 : PutResponse.getDefaultInstance();
         budget.chargeRecord(value.size() + (previous == null ? 0 : previous.length));
         state.keys.put(key, previous, value, sessionId);
-        state.acquisitions.recordRewrite(previous, sessionId, request.getReacquiresLock());
+        state.recordRewrite(previous, sessionId, request.getReacquiresLock());
         return response;
     }
 
@@ -212,19 +210,13 @@ public final class Transaction implements ResumableTask<TxnResponse> {
         };
     }
 
-    /** Returns the session that {@code put} names, or with keep_session that of its key, or 0. */
-    public static long resolveSessionId(NamespaceState state, PutRequest put) {
-        byte[] record = put.getKeepSession() ? state.keys.tree.get(put.getKey().toByteArray()) : null;
-        return record == null ? put.getSessionId() : Records.getSessionId(record);
-    }
-
     private boolean holdsFor(Compare compare, byte[] record) {
         int order = switch (compare.getTargetCase()) {
             case VERSION -> Long.compare(Records.getVersion(record), compare.getVersion());
             case CREATE_REVISION -> Long.compare(Records.getCreateRevision(record), compare.getCreateRevision());
             case MOD_REVISION ->
                 Long.compare(
-                        compare.getAcquisitionsOnly() && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
+                        compare.getAcquisitionsOnly() && state.acquisitions.isRecording()
                                 ? (LockKeys.isLock(record) ? state.acquisitions.computeAcquisitionRevision(record) : 0)
                                 : Records.getModRevision(record),
                         compare.getModRevision());

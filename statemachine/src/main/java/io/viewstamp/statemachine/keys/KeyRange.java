@@ -39,6 +39,11 @@ public final class KeyRange {
         return isSingleKey ? order == 0 : order >= 0 && (end == null || Arrays.compareUnsigned(key, end) < 0);
     }
 
+    /** May also return true if one of the ranges is empty. */
+    public boolean overlapsRange(KeyRange other) {
+        return containsKey(other.start) || other.containsKey(start);
+    }
+
     public boolean containsRecord(byte[] record) {
         int order = Records.compareToKey(record, start);
         return isSingleKey ? order == 0 : order >= 0 && (end == null || Records.compareToKey(record, end) < 0);

@@ -112,6 +112,12 @@ public final class KeyStore {
         this.compactRevision = compactRevision;
     }
 
+    public boolean hasSessionKeyIn(long sessionId, KeyRange range) {
+        TreeSet<ByteString> keys = sessionKeys.get(sessionId);
+        ByteString firstKey = keys == null ? null : keys.ceiling(ByteString.copyFrom(range.start));
+        return firstKey != null && range.containsKey(firstKey.toByteArray());
+    }
+
     public Collection<ByteString> getSessionKeys(long sessionId) {
         TreeSet<ByteString> keys = sessionKeys.get(sessionId);
         return keys == null ? List.of() : keys;

@@ -2,43 +2,36 @@ package io.viewstamp.statemachine.legacy;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
-import io.viewstamp.protocol.DeleteRangeRequest;
-import io.viewstamp.protocol.DeleteRangeResponse;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.RequestException;
-import io.viewstamp.statemachine.keys.KeyRange;
-import io.viewstamp.statemachine.keys.KeyTree;
-import io.viewstamp.statemachine.keys.RangeDeletion;
+import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.keys.ResponseLimit;
 import io.viewstamp.statemachine.sessions.Session;
-import io.viewstamp.statemachine.work.ResumableTask;
-import io.viewstamp.statemachine.work.WorkBudget;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** The last acquisitions whose keys a command may delete. Any ephemeral key may be a lock. */
+/** At feature level 3: the last acquisitions whose keys a command may delete. Any ephemeral key may be a lock. */
 public record AcquisitionLimit(
+        Acquisitions acquisitions,
         long maxRevision,
         long maxConfirmationNumber,
         boolean countsOverwrites,
         boolean exemptsRanges,
-        boolean ignoresEvictedDetachments) {
-    public static final AcquisitionLimit UNLIMITED =
-            new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false, false, false);
-
-    public static AcquisitionLimit fromCommand(Acquisitions acquisitions, Command command) {
+        boolean ignoresEvictedDetachments)
+        implements DeletionGuard {
+    public static DeletionGuard fromCommand(Acquisitions acquisitions, Command command) {
         return command.hasMaxAcquisitionRevision()
+                        && command.getMaxAcquisitionRevision() != Long.MAX_VALUE
                         && acquisitions.features.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
                 ? new AcquisitionLimit(
+                        acquisitions,
                         command.getMaxAcquisitionRevision(),
                         command.getMaxConfirmationNumber(),
                         command.getCountsOverwrites(),
                         command.getExemptsRanges(),
                         command.getIgnoresEvictedDetachments())
-                : UNLIMITED;
+                : NONE;
     }
 
     /** Returns the bits of {@code key} in {@link Session#confirmedKeyBits}. Snapshots and execution depend on this function. */
@@ -47,58 +40,14 @@ public record AcquisitionLimit(
         return (1L << (hash >>> 58)) | (1L << ((hash >>> 52) & 63));
     }
 
-    public boolean isUnlimited() {
-        return maxRevision == Long.MAX_VALUE;
+    @Override
+    public boolean canFail(boolean isRange) {
+        return !(isRange && exemptsRanges)
+                && (acquisitions.keys.getEphemeralKeyCount() > 0
+                        || acquisitions.detachmentRevisions.getEntryCount() > 0);
     }
 
-    /** Returns a task that checks all keys of {@code request}, as {@link #checkKey} does, before it deletes the first. */
-    public ResumableTask<DeleteRangeResponse> startDeletion(
-            Acquisitions acquisitions, DeleteRangeRequest request, ResponseLimit responseLimit) {
-        RangeDeletion deletion = new RangeDeletion(acquisitions.keys, request, responseLimit);
-        if (isUnlimited()
-                || (acquisitions.keys.getEphemeralKeyCount() == 0
-                        && acquisitions.detachmentRevisions.getEntryCount() == 0)) {
-            return deletion;
-        }
-        if (request.getRangeEnd().isEmpty()) {
-            checkKey(acquisitions, request.getKey());
-            return deletion;
-        }
-        if (exemptsRanges) {
-            return deletion;
-        }
-        return new ResumableTask<>() {
-            private KeyTree.@Nullable Cursor uncheckedRecords =
-                    acquisitions.keys.tree.openCursor(KeyRange.of(request.getKey(), request.getRangeEnd()), false);
-
-            @Override
-            public @Nullable DeleteRangeResponse advance(WorkBudget budget) {
-                while (uncheckedRecords != null) {
-                    if (budget.isExhausted()) {
-                        return null;
-                    }
-                    byte[] record = uncheckedRecords.pollRecord();
-                    if (record == null) {
-                        uncheckedRecords = null;
-                    } else {
-                        budget.chargeRecord(Records.getKeyEnd(record));
-                        checkRecord(acquisitions, record);
-                    }
-                }
-                return deletion.advance(budget);
-            }
-        };
-    }
-
-    /** Throws {@code RequestException} if {@code key} may have been acquired, or detached from its session, after this limit. */
-    public void checkKey(Acquisitions acquisitions, ByteString key) {
-        byte[] record = acquisitions.keys.tree.get(key.toByteArray());
-        if (record != null) {
-            checkRecord(acquisitions, record);
-        }
-    }
-
-    private boolean isExceededBy(Acquisitions acquisitions, byte[] record) {
+    private boolean isExceededBy(byte[] record) {
         ByteString key = Records.getKey(record);
         long modRevision = Records.getModRevision(record);
         Session session = acquisitions.sessions.findSession(Records.getSessionId(record), 0);
@@ -114,8 +63,9 @@ public record AcquisitionLimit(
                         && acquisitions.keyConfirmationNumbers.getUpperBound(key) > maxConfirmationNumber);
     }
 
-    private void checkRecord(Acquisitions acquisitions, byte[] record) {
-        if (isExceededBy(acquisitions, record)) {
+    @Override
+    public void checkRecord(byte[] record) {
+        if (isExceededBy(record)) {
             throw new RequestException(Failure.newBuilder()
                     .setCode(FailureCode.FENCED)
                     .setMessage("the command deletes a lock that was acquired after max_acquisition_revision="

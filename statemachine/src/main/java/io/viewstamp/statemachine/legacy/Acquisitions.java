@@ -2,6 +2,9 @@ package io.viewstamp.statemachine.legacy;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.TxnOperations;
+import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.format.RecentKeyNumbersState;
@@ -13,7 +16,7 @@ import io.viewstamp.statemachine.sessions.SessionTable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated record of when ephemeral keys were acquired, against which an {@link AcquisitionLimit} is checked. */
+/** At feature level 3: the replicated record of when ephemeral keys were acquired, against which an {@link AcquisitionLimit} is checked. */
 public final class Acquisitions {
     final FeatureLevelSource features;
     final KeyStore keys;
@@ -34,6 +37,17 @@ public final class Acquisitions {
         this.sessions = sessions;
     }
 
+    public boolean isRecording() {
+        return features.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
+                && !features.hasFeatureLevel(FeatureLevel.RELEASE_TICKETS);
+    }
+
+    /** Frees the records when release tickets begin. Returns the last revision at which a put made a key persistent, or 0. */
+    public long discardRecords() {
+        keyConfirmationNumbers.discardNumbers();
+        return detachmentRevisions.discardNumbers();
+    }
+
     public long estimateHeapBytes() {
         return (long) (keyConfirmationNumbers.getEntryCount() + detachmentRevisions.getEntryCount())
                 * HeapSizes.RECENT_KEY_BYTES;
@@ -45,7 +59,7 @@ public final class Acquisitions {
 
     /** A change of a key's session is an acquisition, because the previous session keeps the record of the earlier ones. */
     public void recordRewrite(byte @Nullable [] previous, long sessionId, boolean reacquiresLock) {
-        if (previous == null || !features.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)) {
+        if (previous == null || !isRecording()) {
             return;
         }
         boolean changesSession = Records.getSessionId(previous) != sessionId;
@@ -56,14 +70,24 @@ public final class Acquisitions {
         }
     }
 
+    /** Calls {@link #recordAcquisition} for each put of {@code txn}. */
+    public void recordAcquisitions(TxnRequest txn) {
+        if (isRecording()) {
+            TxnOperations.forEachOperation(txn, operation -> {
+                PutRequest put = operation.getPut();
+                byte[] record =
+                        put.getKeepSession() ? keys.tree.get(put.getKey().toByteArray()) : null;
+                recordAcquisition(put.getKey(), record == null ? put.getSessionId() : Records.getSessionId(record));
+            });
+        }
+    }
+
     /**
      * Call this between the execution and the commit of a transaction, for each put in any of its branches. If {@code key} now
      * has {@code sessionId}, the client may conclude that it holds that lock, whichever branch has run.
      */
     public void recordAcquisition(ByteString key, long sessionId) {
-        byte[] record = sessionId != 0 && features.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
-                ? keys.tree.get(key.toByteArray())
-                : null;
+        byte[] record = sessionId != 0 && isRecording() ? keys.tree.get(key.toByteArray()) : null;
         if (record == null || Records.getSessionId(record) != sessionId) {
             return;
         }

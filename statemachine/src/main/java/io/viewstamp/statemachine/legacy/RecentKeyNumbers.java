@@ -31,6 +31,15 @@ final class RecentKeyNumbers {
         }
     }
 
+    /** Empties this map, and returns its highest number, or 0. */
+    long discardNumbers() {
+        long maxNumber = numbersByKeyHash.values().longStream().reduce(maxEvictedNumber, Math::max);
+        numbersByKeyHash.clear();
+        numbersByKeyHash.trim();
+        maxEvictedNumber = 0;
+        return maxNumber;
+    }
+
     boolean containsKey(ByteString key) {
         return numbersByKeyHash.containsKey(computeHash(key));
     }

@@ -12,6 +12,7 @@ import io.viewstamp.statemachine.clients.ClientTable;
 import io.viewstamp.statemachine.elections.Elections;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.KeyStore;
+import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.legacy.Acquisitions;
 import io.viewstamp.statemachine.legacy.HeapDiscount;
 import io.viewstamp.statemachine.legacy.LevelOneShardSet;
@@ -20,6 +21,7 @@ import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
 import io.viewstamp.statemachine.shards.ShardSets;
 import io.viewstamp.statemachine.work.ReplayCost;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a namespace: a function of the log alone, with no access to a clock. */
 public final class NamespaceState implements FeatureLevelSource {
@@ -112,6 +114,18 @@ public final class NamespaceState implements FeatureLevelSource {
         }
         if (hasFeatureLevel(FeatureLevel.MANAGED_SHARD_SETS)) {
             shardSets.enableManagedSets();
+        }
+        if (hasFeatureLevel(FeatureLevel.RELEASE_TICKETS)) {
+            sessions.lastDetachmentRevision = Math.max(sessions.lastDetachmentRevision, acquisitions.discardRecords());
+        }
+    }
+
+    /** Reports a put with {@code sessionId} of the key that had the record {@code previous}. */
+    public void recordRewrite(byte @Nullable [] previous, long sessionId, boolean reacquiresLock) {
+        if (!hasFeatureLevel(FeatureLevel.RELEASE_TICKETS)) {
+            acquisitions.recordRewrite(previous, sessionId, reacquiresLock);
+        } else if (sessionId == 0 && previous != null && Records.getSessionId(previous) != 0) {
+            sessions.lastDetachmentRevision = keys.getRevision() + 1;
         }
     }
 

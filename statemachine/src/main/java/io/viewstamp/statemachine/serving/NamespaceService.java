@@ -212,17 +212,11 @@ public final class NamespaceService implements GroupService {
     public boolean tryHandle(ClientRequest request, Caller caller) {
         try {
             validateRequest(request, caller);
-            if (GroupService.needsPrimary(request) && request.getBodyCase() != Request.BodyCase.GET_SESSION) {
+            if (WriteProcessor.canHandle(request)) {
                 return getWriteProcessor().tryHandle(request, caller);
             } else {
                 if (reads == null) {
-                    reads = new Reads(
-                            context,
-                            options,
-                            state,
-                            pins,
-                            applyQueue,
-                            session -> getWriteProcessor().getRemainingMillis(session));
+                    reads = new Reads(context, options, state, pins, applyQueue, this::getWriteProcessor);
                 }
                 reads.handle(request, caller);
             }

@@ -33,7 +33,7 @@ import io.viewstamp.statemachine.work.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,10 @@ final class Reads {
     private final NamespaceOptions options;
     private final NamespaceState state;
     private final HistoryPins pins;
-    private final ToLongFunction<Session> remainingMillis;
+
+    /** Throws unless this replica is the serving primary. */
+    private final Supplier<WriteProcessor> primary;
+
     private final StreamTable streams;
     private final Scans scans;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
@@ -67,12 +70,12 @@ final class Reads {
             NamespaceState state,
             HistoryPins pins,
             ApplyQueue applyQueue,
-            ToLongFunction<Session> remainingMillis) {
+            Supplier<WriteProcessor> primary) {
         this.context = context;
         this.options = options;
         this.state = state;
         this.pins = pins;
-        this.remainingMillis = remainingMillis;
+        this.primary = primary;
         this.streams = new StreamTable(context, options, state, pins);
         this.scans = new Scans(context, options, state, pins);
         Runnable answerAction = this::answerOldestRequest;
@@ -123,6 +126,9 @@ final class Reads {
         }
         Request request = confirmed.request().toMessage();
         ResponseStream stream = confirmed.stream();
+        if (stream == null && !tryPassBarrier(request, confirmed.caller())) {
+            return;
+        }
         if (stream != null) {
             if (!streams.isOpen(stream)) {
                 return;
@@ -136,6 +142,22 @@ final class Reads {
             scans.addScan(request, confirmed.caller(), reader -> startRead(request, confirmed.caller(), reader));
         } else {
             answerRead(confirmed);
+        }
+    }
+
+    /**
+     * Returns false after it has sent a refusal. A confirmation outlasts view changes, so this replica may have become a
+     * backup, which knows no tickets, since the read arrived.
+     */
+    private boolean tryPassBarrier(Request read, Caller caller) {
+        try {
+            if (read.getReleaseBarrier() != 0) {
+                primary.get().getTickets().checkRead(read);
+            }
+            return true;
+        } catch (RequestException exception) {
+            caller.sendFailure(read, exception.getFailure());
+            return false;
         }
     }
 
@@ -228,7 +250,7 @@ final class Reads {
 
     private ResumableTask<Response.Builder> startSessionRead(GetSessionRequest request, KeyReader reader) {
         Session session = state.sessions.getSession(request.getSessionId(), 0);
-        SessionInfo.Builder info = state.describeSession(session, remainingMillis.applyAsLong(session));
+        SessionInfo.Builder info = state.describeSession(session, primary.get().getRemainingMillis(session));
         if (request.getWithKeys()) {
             Collection<ByteString> keys = state.keys.getSessionKeys(session.id);
             if (keys.size() > options.recordsPerStep()) {

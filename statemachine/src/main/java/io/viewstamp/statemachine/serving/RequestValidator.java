@@ -9,9 +9,11 @@ import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateRan
 import static io.viewstamp.statemachine.commands.KeyRequestValidator.validateTxn;
 import static io.viewstamp.statemachine.elections.ElectionRequestValidator.validateElectionName;
 
+import io.viewstamp.protocol.AcquireTicketRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
@@ -48,6 +50,7 @@ final class RequestValidator {
         checkSize("request", sizeBytes, Limits.MAX_REQUEST_BYTES);
         switch (request.getBodyCase()) {
             case WRITE -> validateWrite(request.getWrite(), caller);
+            case ACQUIRE_TICKET -> validateTicketRequest(request.getAcquireTicket(), caller);
             case RANGE -> validateRange(request.getRange());
             case READ_TXN -> {
                 if (validateTxn(request.getReadTxn())) {
@@ -66,6 +69,7 @@ final class RequestValidator {
             case OBSERVE_SHARD_SET ->
                 ShardRequestValidator.validateName(request.getObserveShardSet().getShardSet());
             case RENEW_SESSIONS,
+                    RETURN_TICKET,
                     GET_SESSION,
                     LIST_SESSIONS,
                     LIST_SHARD_SETS,
@@ -87,6 +91,11 @@ final class RequestValidator {
                     Math.max(0, number - Limits.MAX_PENDING_WRITES_PER_CLIENT + 1),
                     number);
         }
+    }
+
+    private static void validateTicketRequest(AcquireTicketRequest request, Caller caller) {
+        checkBounds("lifetime_millis", request.getLifetimeMillis(), 1, ReleaseTickets.MAX_LIFETIME_MILLIS);
+        validateWrite(Write.newBuilder().setCommand(request.getCommand()).build(), caller);
     }
 
     private static void validateWrite(Write write, Caller caller) {

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.serving;
 
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -36,6 +37,7 @@ import io.viewstamp.statemachine.log.ServingClock;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTimers;
+import io.viewstamp.statemachine.tickets.TicketTable;
 import io.viewstamp.statemachine.work.WorkBudget;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -61,7 +63,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final LogWriter log;
     private final WriteBacklog backlog = new WriteBacklog();
     private final WriteAdmission admission;
-    private final AcquisitionDelays acquisitionDelays;
+    private final TicketTable tickets;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
@@ -99,7 +101,7 @@ final class WriteProcessor implements PrimaryInputs {
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
         this.admission = new WriteAdmission(context, state, backlog);
-        this.acquisitionDelays = new AcquisitionDelays(context, state);
+        this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
     }
@@ -119,13 +121,50 @@ final class WriteProcessor implements PrimaryInputs {
         return upgrade.getLoggedLevel();
     }
 
-    /** Handles a valid write or renewal. Returns false if it is a write that must wait. */
+    TicketTable getTickets() {
+        return tickets;
+    }
+
+    static boolean canHandle(ClientRequest request) {
+        return switch (request.getBodyCase()) {
+            case WRITE, RENEW_SESSIONS, ACQUIRE_TICKET, RETURN_TICKET -> true;
+            default -> false;
+        };
+    }
+
+    /** Handles a valid request for which {@link #canHandle} holds. Returns false if it is a write that must wait. */
     boolean tryHandle(ClientRequest request, Caller caller) {
-        if (request.getBodyCase() == Request.BodyCase.WRITE) {
-            return trySubmitWrite(request, caller);
+        switch (request.getBodyCase()) {
+            case WRITE -> {
+                return trySubmitWrite(request, caller);
+            }
+            case ACQUIRE_TICKET -> grantTicket(request.toMessage(), caller);
+            case RETURN_TICKET -> {
+                tickets.returnTicket(request.toMessage().getReturnTicket());
+                caller.send(Response.newBuilder()
+                        .setId(request.id())
+                        .setReturnTicket(Empty.getDefaultInstance())
+                        .build());
+            }
+            default -> renewSessions(request.toMessage(), caller);
         }
-        renewSessions(request.toMessage(), caller);
         return true;
+    }
+
+    /** Needs no quorum confirmation, because a deposed primary cannot commit the release. */
+    private void grantTicket(Request request, Caller caller) {
+        upgrade.raiseLevelIfSupported();
+        if (upgrade.getLoggedLevel() < FeatureLevel.RELEASE_TICKETS) {
+            // The etcd calls through a node of 0.3.0 have no release_barrier.
+            throw new RequestException(
+                    FailureCode.UNSUPPORTED,
+                    "acquire_ticket needs feature_level=" + FeatureLevel.RELEASE_TICKETS + ", and the namespace has "
+                            + upgrade.getLoggedLevel());
+        }
+        caller.send(Response.newBuilder()
+                .setId(request.getId())
+                .setAcquireTicket(tickets.grantTicket(request))
+                .build());
     }
 
     private void renewSessions(Request request, Caller caller) {
@@ -140,8 +179,9 @@ final class WriteProcessor implements PrimaryInputs {
 
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
+        Failure ticketRefusal = tickets.admitWrite(decoded);
         if (decoded instanceof ClientRequest.Put put
-                && (put.write().sessionId() == 0 || !acquisitionDelays.isActive())
+                && ticketRefusal == null
                 && admission.hasCapacityForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
@@ -162,10 +202,10 @@ final class WriteProcessor implements PrimaryInputs {
                 .setClientTimeoutMillis(resultEvictor.getUnloggedTimeoutMillis(
                         request.getWrite().getClientId(), request.getTimeoutMillis()));
         CommandHandlers.getHandler(command).completeEntry(command, entry, this);
-        if (acquisitionDelays.isCommandDelayed(command)) {
+        if (ticketRefusal != null) {
             // The refusal is logged, so that the retry of an executed write still gets its first result.
             entry.setWrite(request.getWrite().toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
-                    .setRefusal(AcquisitionDelays.REFUSAL);
+                    .setRefusal(ticketRefusal);
         }
         WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
         Command admitted = entry.getWrite().getCommand();
@@ -177,7 +217,7 @@ final class WriteProcessor implements PrimaryInputs {
         backlog.addWrite(log.getLastOpNumber(), cost);
         resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
         countRevocation(command, 1);
-        acquisitionDelays.addDelays(admitted);
+        tickets.onAppended(decoded, log.getLastOpNumber());
         return true;
     }
 
@@ -283,6 +323,7 @@ final class WriteProcessor implements PrimaryInputs {
         LogWriter.Submission submission = log.getSubmission(opNumber);
         if (submission.keyWrite() != null) {
             backlog.onApplied(opNumber);
+            tickets.onApplied(opNumber);
             applyKeyWrite(submission, submission.keyWrite());
             return;
         }
@@ -293,6 +334,7 @@ final class WriteProcessor implements PrimaryInputs {
         }
         log.removeOldestSubmission();
         backlog.onApplied(opNumber);
+        tickets.onApplied(opNumber);
         countRevocation(entry.getWrite().getCommand(), -1);
         if (entry.hasEndHoldId()) {
             endingHoldIds.remove(entry.getEndHoldId());
@@ -350,6 +392,7 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     void tick() {
+        tickets.expireTickets();
         if (!state.isActive()) {
             return;
         }

@@ -31,6 +31,9 @@ public final class SessionTable {
     private int idleSessionCount;
     public long nextSessionId = 1;
 
+    /** From feature level 4: an upper bound of the last revision at which a put made an ephemeral key persistent, or 0. */
+    public long lastDetachmentRevision;
+
     /** From feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
     public long maxLockTtlMillis;
 
@@ -151,6 +154,7 @@ public final class SessionTable {
     /** Copies what may change, and returns the task that encodes the copy on any thread. */
     public Consumer<SnapshotHeader.Builder> captureState() {
         boolean capturedIncomplete = areLateMarksIncomplete;
+        long capturedDetachmentRevision = lastDetachmentRevision;
         long capturedNextId = nextSessionId;
         long capturedLockTtlMillis = maxLockTtlMillis;
         LongSet capturedLockSessionIds = new LongOpenHashSet(earlierLockSessionIds);
@@ -166,6 +170,7 @@ public final class SessionTable {
         Arrays.setAll(confirmedKeyBits, index -> captured[index].confirmedKeyBits);
         return header -> {
             header.setNextSessionId(capturedNextId)
+                    .setLastDetachmentRevision(capturedDetachmentRevision)
                     .setMaxLockTtlMillis(capturedLockTtlMillis)
                     .setServingClockMillis(capturedClockMillis)
                     .setLateMarksIncomplete(capturedIncomplete);
@@ -184,6 +189,7 @@ public final class SessionTable {
     }
 
     public void restoreState(SnapshotHeader header) {
+        lastDetachmentRevision = header.getLastDetachmentRevision();
         nextSessionId = header.getNextSessionId();
         maxLockTtlMillis = header.getMaxLockTtlMillis();
         areLateMarksIncomplete = header.getLateMarksIncomplete();

@@ -115,6 +115,7 @@ class FlatCodecPropertyTest {
                 .setId(request.id())
                 .setGroupId(request.groupId())
                 .setTimeoutMillis(request.timeoutMillis())
+                .setReleaseBarrier(request.releaseBarrier())
                 .build();
     }
 

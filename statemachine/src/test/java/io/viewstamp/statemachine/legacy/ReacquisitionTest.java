@@ -15,15 +15,12 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.TestGroup;
-import io.viewstamp.statemachine.serving.AcquisitionDelays;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,10 +29,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The execution at feature level 3, which stored logs and a rolling upgrade from 0.3.0 need. */
 class ReacquisitionTest {
     @Test
     void comparisonSeesOnlyAcquisitionsAlsoAfterASnapshot() throws IOException {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         String key = "lock/" + Long.toHexString(sessionId);
         long createRevision = acquireLock(group, key, sessionId);
@@ -73,7 +71,7 @@ class ReacquisitionTest {
     /** The keys before the lock take several steps. */
     @Test
     void commandThatWouldDeleteALaterAcquisitionHasNoEffect() {
-        TestGroup group = TestGroup.createActive(new NamespaceOptions(16 << 20, 300_000, 10, 10_000, 1 << 20, 100), 0);
+        TestGroup group = createGroup(new NamespaceOptions(16 << 20, 300_000, 10, 10_000, 1 << 20, 100));
         long sessionId = group.openSession(60_000);
         String key = "lock/" + Long.toHexString(sessionId);
         acquireLock(group, key, sessionId);
@@ -102,7 +100,7 @@ class ReacquisitionTest {
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void transactionWithAPutOfALeasedKeyIsAnAcquisition(boolean isNested, boolean isPutExecuted) throws IOException {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
         TxnRequest.Builder txn =
@@ -137,7 +135,7 @@ class ReacquisitionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void transactionWithAPutThatKeepsTheSessionIsAnAcquisition(boolean isPutExecuted) {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
         Command.Builder acquisition = executeAll(createPutWithKeptSession("key"));
@@ -155,7 +153,7 @@ class ReacquisitionTest {
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void acquisitionOutlastsAChangeOfTheSession(boolean isPutExecuted, boolean keepsValue) {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long firstId = group.openSession(60_000);
         long secondId = group.openSession(60_000);
         long revision = group.execute(putEphemeral("key", "", firstId)).getRevision();
@@ -170,7 +168,7 @@ class ReacquisitionTest {
 
     @Test
     void unexecutedPutsFenceTheirKeysButNoOtherKeyOfTheSession() throws IOException {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         List<String> locks = List.of("owner", "leader");
         List<String> jobs =
@@ -190,7 +188,7 @@ class ReacquisitionTest {
 
     @Test
     void unexecutedPutDoesNotFenceAKeyOfAnEarlierOne() {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         List.of("first", "second", "first", "second").forEach(key -> group.execute(createPutIfAbsent(key, sessionId)));
 
@@ -204,7 +202,7 @@ class ReacquisitionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lateRangeDeletionKeepsALaterAcquisition(boolean usesTransaction) {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         Command.Builder deletion = usesTransaction ? executeAll(delete("lock/", "lock0")) : delete("lock/", "lock0");
         deletion.setMaxAcquisitionRevision(group.getRevision());
@@ -218,7 +216,7 @@ class ReacquisitionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lateReleaseKeepsAKeyThatWasDetachedFromItsSession(boolean usesTransaction) {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         group.execute(putEphemeral("key", "", group.openSession(60_000)));
         Command.Builder release = usesTransaction ? executeAll(delete("key", "")) : delete("key", "");
         release.setMaxAcquisitionRevision(group.getRevision());
@@ -233,7 +231,7 @@ class ReacquisitionTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1100})
     void detachmentAndConfirmationOutlastThoseOfOtherKeys(int otherKeyCount) throws IOException {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         group.execute(putEphemeral("detached", "", sessionId));
         long revision = group.execute(putEphemeral("confirmed", "", sessionId)).getRevision();
@@ -266,14 +264,14 @@ class ReacquisitionTest {
         assertThat(runContendedReleaseAfterDetachments(0)).isEqualTo(FailureCode.FENCED);
     }
 
+    /** A node of 0.3.0 sets ignores_evicted_detachments, and its log entries must replay as they executed. */
     @Test
-    @ExpectedFailure("after three conflicts, a late etcd release deletes a key that was detached before 512 others")
-    void contendedReleaseKeepsAKeyWhoseDetachmentWasEvicted() {
-        assertThat(runContendedReleaseAfterDetachments(512)).isEqualTo(FailureCode.FENCED);
+    void limitOfThePreviousReleaseIgnoresAnEvictedDetachment() {
+        assertThat(runContendedReleaseAfterDetachments(512)).isEqualTo(FailureCode.FAILURE_CODE_UNSPECIFIED);
     }
 
     private static FailureCode runContendedReleaseAfterDetachments(int otherKeyCount) {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         long sessionId = group.openSession(60_000);
         long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
         group.execute(putEphemeral("key", "", 0));
@@ -291,7 +289,7 @@ class ReacquisitionTest {
 
     @Test
     void keyThatNeverHadASessionFencesNoDeletion() {
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = createGroup(NamespaceOptions.DEFAULT);
         List.of("data1", "data2").forEach(key -> group.execute(Requests.put(key, "")));
         group.execute(putEphemeral("key", "", group.openSession(60_000)));
         List.of("key", "data1", "data2").forEach(key -> group.execute(Requests.put(key, "")));
@@ -304,7 +302,7 @@ class ReacquisitionTest {
 
     @Test
     void longRangeDeletionChecksItsLastKey() {
-        TestGroup group = TestGroup.createActive(new NamespaceOptions(16 << 20, 300_000, 10, 10_000, 1 << 20, 100), 0);
+        TestGroup group = createGroup(new NamespaceOptions(16 << 20, 300_000, 10, 10_000, 1 << 20, 100));
         for (int index = 0; index < 5000; index++) {
             group.execute(Requests.put("data" + index, ""));
         }
@@ -318,113 +316,11 @@ class ReacquisitionTest {
         assertThat(countKeys(group)).isZero();
     }
 
-    @Test
-    void rangeDeletionDelaysNoPut() {
-        TestGroup group = TestGroup.createActive();
-        long sessionId = group.openSession(60_000);
-        group.execute(putEphemeral("lock/a", "", sessionId));
-        assertThat(group.getFailureCode(
-                        delete("lock/", "lock0").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(500)))
-                .isEqualTo(FailureCode.FENCED);
-
-        List<Command.Builder> conflicts = List.of(
-                putEphemeral("lock/b", "", sessionId),
-                createPutIfAbsent("lock/a", sessionId),
-                createPutWithKeptSession("lock/a"),
-                Requests.put("lock/a", ""));
-        for (Command.Builder conflict : conflicts) {
-            assertThat(group.call(write(conflict)).hasWrite()).isTrue();
-        }
-    }
-
-    @Test
-    void delayAdmitsAPlainPutThatKeepsTheSession() {
-        TestGroup group = TestGroup.createActive();
-        group.execute(putEphemeral("key", "", group.openSession(60_000)));
-        group.call(write(delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(2000)));
-
-        assertThat(group.call(write(createPutWithKeptSession("key"))).hasWrite())
-                .isTrue();
-    }
-
-    @Test
-    void shortDelayAdmitsOtherKeysOfTheSession() {
-        TestGroup group = TestGroup.createActive();
-        long sessionId = group.openSession(60_000);
-        group.execute(putEphemeral("key", "", sessionId));
-        group.call(write(delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(500)));
-
-        assertThat(group.call(write(createPutIfAbsent("key", sessionId))).getFailure())
-                .isEqualTo(AcquisitionDelays.REFUSAL);
-        assertThat(group.call(write(createPutIfAbsent("other", sessionId))).hasWrite())
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("an etcd transaction that requests a delay is exempt from those of others, and can starve them")
-    void delayProtectsAReleaseFromAnotherContendedTransaction() {
-        TestGroup group = TestGroup.createActive();
-        long sessionId = group.openSession(60_000);
-        long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
-        Command.Builder toggle = createPutIfAbsent("key", sessionId)
-                .setMaxAcquisitionRevision(revision)
-                .setAcquisitionDelayMillis(500);
-        toggle.getTxnBuilder()
-                .addFailureBuilder()
-                .setDeleteRange(delete("key", "").getDeleteRange());
-        group.call(write(delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(500)));
-        group.call(write(toggle));
-        group.call(write(toggle));
-
-        assertThat(group.call(write(delete("key", "").setMaxAcquisitionRevision(revision)))
-                        .hasWrite())
-                .isTrue();
-    }
-
-    @Test
-    void delayRefusesOnlyConflictingAcquisitionsForAtMostTwoSeconds() {
-        TestGroup group = TestGroup.createActive();
-        long holderId = group.openSession(60_000);
-        long otherId = group.openSession(60_000);
-        long clientId = group.execute(Requests.registerClient()).getClientId();
-        Request.Builder acquisition =
-                Requests.writeNumbered(clientId, 1, 1, executeAll(putEphemeral("key", "", holderId)));
-        Response firstResult = group.call(acquisition);
-        assertThat(group.getFailureCode(
-                        delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(-1)))
-                .isEqualTo(FailureCode.FENCED);
-
-        List<Command.Builder> conflicts = List.of(
-                putEphemeral("second", "", holderId),
-                executeAll(putEphemeral("key", "", holderId)),
-                executeAll(createPutWithKeptSession("key")),
-                putEphemeral("key", "", otherId));
-        for (Command.Builder conflict : conflicts) {
-            assertThat(group.call(write(conflict)).getFailure()).isEqualTo(AcquisitionDelays.REFUSAL);
-        }
-        assertThat(group.call(acquisition)).isEqualTo(firstResult);
-        assertThat(group.tryRenew(holderId)).isTrue();
-        group.execute(putEphemeral("key", "overwritten", holderId));
-        group.execute(putEphemeral("third", "", otherId));
-
-        group.advanceTime(2000);
-        conflicts.forEach(group::execute);
-    }
-
-    /** A member of 0.2.0 ignores the limit, so at its level every member must. */
-    @Test
-    @ExpectedFailure("while a node runs 0.2.0, a late etcd release can delete a later acquisition")
-    void lateRevocationKeepsALaterAcquisitionAtLevelTwo() {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = 2;
+    private static TestGroup createGroup(NamespaceOptions options) {
+        TestGroup group = new TestGroup(options);
+        group.supportedFeatureLevel = FeatureLevel.ACQUISITION_LIMITS;
         group.execute(activate(1, 0, 0));
-        long sessionId = group.openSession(60_000);
-        Command.Builder revocation = revokeSession(sessionId).setMaxAcquisitionRevision(group.getRevision());
-        acquireLock(group, "lock/" + Long.toHexString(sessionId), sessionId);
-
-        group.call(write(revocation));
-
-        assertThat(countKeys(group)).isOne();
+        return group;
     }
 
     private static void assertReleasesAreFenced(TestGroup group, String key, long sessionId, long maxRevision) {

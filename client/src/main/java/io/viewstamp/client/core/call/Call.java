@@ -29,6 +29,9 @@ public final class Call implements Runnable {
 
     final @Nullable Command command;
 
+    /** Merged into the request of each attempt of a write. */
+    Request extraFields = Request.getDefaultInstance();
+
     /** Receives the successful responses that arrive after the call has ended. */
     @Nullable
     Consumer<Response> onLateResult;
@@ -120,6 +123,11 @@ public final class Call implements Runnable {
 
     public Call withDeadline(long deadlineNanos) {
         this.deadlineNanos = deadlineNanos;
+        return this;
+    }
+
+    public Call withExtraFields(Request extraFields) {
+        this.extraFields = extraFields;
         return this;
     }
 

@@ -140,7 +140,7 @@ final class WritePipeline {
         if (call.requestNumber == 0) {
             call.requestNumber = nextRequestNumber++;
         }
-        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command));
+        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command)).mergeFrom(call.extraFields);
     }
 
     boolean isRegisteredAndIdle() {

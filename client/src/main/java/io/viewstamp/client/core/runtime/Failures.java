@@ -1,7 +1,6 @@
 package io.viewstamp.client.core.runtime;
 
 import com.google.protobuf.MessageLite;
-import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FailureReason;
@@ -37,18 +36,6 @@ public final class Failures {
     /** Returns the failure for a message that a node would refuse to read, or null. */
     public static @Nullable Failure checkRequestSize(MessageLite message) {
         int sizeBytes = message.getSerializedSize();
-        if (message instanceof Command command && command.hasMaxAcquisitionRevision()) {
-            // A node adds these numbers to an etcd request, so they use the reserved bytes.
-            sizeBytes = command.toBuilder()
-                    .clearMaxAcquisitionRevision()
-                    .clearMaxConfirmationNumber()
-                    .clearAcquisitionDelayMillis()
-                    .clearCountsOverwrites()
-                    .clearExemptsRanges()
-                    .clearIgnoresEvictedDetachments()
-                    .build()
-                    .getSerializedSize();
-        }
         return sizeBytes <= MAX_BODY_BYTES
                 ? null
                 : create(

@@ -97,29 +97,31 @@ public final class DefaultRawNamespace implements RawNamespace {
                     LIST_SHARD_SETS,
                     LIST_ELECTIONS,
                     GET_NAMESPACE_INFO,
-                    LIST_SESSIONS -> read(request.toBuilder(), request, response -> response);
+                    LIST_SESSIONS,
+                    ACQUIRE_TICKET,
+                    RETURN_TICKET -> read(request.toBuilder(), request, response -> response);
             default -> rejectCall("request body " + request.getBodyCase() + " is not a read");
         };
     }
 
     @Override
     public CompletableFuture<CommandResult> execute(Command command) {
+        return execute(command, 0);
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> execute(Command command, int pipelineIndex, Request extraFields) {
         if (fence != null && command.hasFence() && !command.getFence().equals(fence)) {
             return rejectCall("the command's fence differs from the view's, which has election=" + fence.getElection()
                     + " and token=" + fence.getToken());
         }
-        return command.hasRegisterClient() || command.hasUnregisterClient()
-                ? rejectCall("command " + command.getBodyCase() + " is reserved for the client")
-                : write(command, Response::getWrite);
-    }
-
-    /** Only the original channel is certain to know a pinned group. */
-    @Override
-    public CompletableFuture<CommandResult> execute(Command command, int pipelineIndex) {
-        return pipelineIndex == 0 || pinnedGroupId != 0
-                ? execute(command)
-                : new DefaultRawNamespace(context, channel.getPipelineChannel(pipelineIndex), timeoutNanos, fence, 0)
-                        .execute(command);
+        if (command.hasRegisterClient() || command.hasUnregisterClient()) {
+            return rejectCall("command " + command.getBodyCase() + " is reserved for the client");
+        }
+        // Only the original channel is certain to know a pinned group.
+        NamespaceChannel pipelineChannel =
+                pipelineIndex == 0 || pinnedGroupId != 0 ? channel : channel.getPipelineChannel(pipelineIndex);
+        return write(pipelineChannel, command, extraFields, Response::getWrite);
     }
 
     @Override
@@ -145,10 +147,20 @@ public final class DefaultRawNamespace implements RawNamespace {
     }
 
     public <T> CompletableFuture<T> write(Command command, Function<Response, T> decoder) {
+        return write(channel, command, Request.getDefaultInstance(), decoder);
+    }
+
+    private <T> CompletableFuture<T> write(
+            NamespaceChannel pipelineChannel, Command command, Request extraFields, Function<Response, T> decoder) {
         ResponseFuture<T> future = new ResponseFuture<>(context, decoder);
         Command fenced =
                 fence == null ? command : command.toBuilder().setFence(fence).build();
-        submitCall(Call.createWrite(channel, fenced, future).pinToGroup(pinnedGroupId), fenced, future);
+        submitCall(
+                Call.createWrite(pipelineChannel, fenced, future)
+                        .withExtraFields(extraFields)
+                        .pinToGroup(pinnedGroupId),
+                fenced,
+                future);
         return future;
     }
 

@@ -35,6 +35,7 @@ public final class Workload {
     private final List<String> namespaces;
     private final List<String> workerHosts;
     private final ShardWorkload shards;
+    private final ReleaseWorkload releases;
     private final List<Worker> workers = new ArrayList<>();
     private final Set<String> missingReads = new TreeSet<>();
     private int workerCount;
@@ -58,6 +59,10 @@ public final class Workload {
                 workerHosts,
                 new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()),
                 recorder);
+        releases = new ReleaseWorkload(
+                new ClientProcess(cluster, workerHosts.getFirst(), ADMIN_TIMEOUT, random.split()),
+                new ClientProcess(cluster, workerHosts.getLast(), ADMIN_TIMEOUT, random.split()),
+                namespaces.getLast());
     }
 
     private static List<String> createNames(String prefix, int count) {
@@ -105,6 +110,7 @@ public final class Workload {
         faultsActive = true;
         administrator.start();
         shards.start();
+        releases.startRound();
         sampleLeadership();
         probeNamespaces();
         scheduleWorkerFault();
@@ -177,6 +183,7 @@ public final class Workload {
         faultsActive = false;
         administrator.stop();
         shards.stopFaults();
+        releases.stopRounds();
         administrator.createNamespace(FINAL_NAMESPACE, 3);
     }
 
@@ -230,6 +237,7 @@ public final class Workload {
         workers.forEach(worker -> worker.terminate(true));
         workers.clear();
         shards.terminate();
+        releases.terminate();
         ClientProcess reader = new ClientProcess(cluster, ADMIN_HOST, Duration.ofSeconds(5), random.split());
         for (String namespace : namespaces) {
             KeyActor actor = new KeyActor(reader, "reader", reader.client.getNamespace(namespace), recorder);

@@ -18,13 +18,16 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** A primary and a backup on one log, with three open sessions, and limits that short inputs reach. */
 final class FuzzedNamespace implements ServiceContext, Caller {
     private static final NamespaceOptions OPTIONS = new NamespaceOptions(2_000, 3_000, 3, 2_000, 300);
     private static final long QUOTA_BYTES = 8_000;
 
+    private final RandomGenerator ticketRandom = new SplittableRandom(1);
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
@@ -149,6 +152,11 @@ final class FuzzedNamespace implements ServiceContext, Caller {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         service.takeSnapshot().writeTo(output);
         return output.toByteArray();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return ticketRandom;
     }
 
     @Override

@@ -246,7 +246,7 @@ class EtcdBudgetTest {
                             .allMatch(error -> String.valueOf(error).contains("database space exceeded")));
 
             ByteString key = copyFromUtf8("x".repeat(1000) + "/" + Long.toHexString(leaseId));
-            assertThat(client.call(EtcdMethods.TXN, EtcdFaultTest.createAcquisition(key, leaseId))
+            assertThat(client.call(EtcdMethods.TXN, EtcdClusterTest.createAcquisition(key, leaseId))
                             .getSucceeded())
                     .isTrue();
         }

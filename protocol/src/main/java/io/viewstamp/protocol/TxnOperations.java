@@ -1,7 +1,6 @@
-package io.viewstamp.statemachine.keys;
+package io.viewstamp.protocol;
 
-import io.viewstamp.protocol.TxnOperation;
-import io.viewstamp.protocol.TxnRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,5 +27,19 @@ public final class TxnOperations {
                 .anyMatch(operation -> operation.hasTxn()
                         ? containsOperation(operation.getTxn(), condition)
                         : condition.test(operation));
+    }
+
+    /** Returns the deletions that {@code command} can execute, in any branch. */
+    public static List<DeleteRangeRequest> listDeletions(Command command) {
+        if (command.hasDeleteRange()) {
+            return List.of(command.getDeleteRange());
+        }
+        List<DeleteRangeRequest> deletions = new ArrayList<>(0);
+        forEachOperation(command.getTxn(), operation -> {
+            if (operation.hasDeleteRange()) {
+                deletions.add(operation.getDeleteRange());
+            }
+        });
+        return deletions;
     }
 }
