@@ -140,7 +140,8 @@ final class WritePipeline {
         if (call.requestNumber == 0) {
             call.requestNumber = nextRequestNumber++;
         }
-        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command)).mergeFrom(call.extraFields);
+        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command))
+                .mergeFrom(call.extraFields);
     }
 
     boolean isRegisteredAndIdle() {
