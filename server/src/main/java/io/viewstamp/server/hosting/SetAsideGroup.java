@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,6 +136,11 @@ final class SetAsideGroup {
 
     /** A state that only executes entries and exports keys has no requests, streams or timers. */
     private static final class DetachedContext implements ServiceContext {
+        @Override
+        public RandomGenerator getRandom() {
+            throw new IllegalStateException("a set-aside replica grants no release ticket");
+        }
+
         @Override
         public long getNanoTime() {
             return 0;
