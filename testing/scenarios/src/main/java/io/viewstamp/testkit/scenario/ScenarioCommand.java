@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
 public final class ScenarioCommand implements Callable<Integer> {
     private static final String RANDOM_FAULTS = "random-faults";
     private static final String ROLLING_UPGRADE = "rolling-upgrade";
+    private static final String EARLIER_CLIENTS = "earlier-clients";
 
     @Spec
     private CommandSpec spec;
@@ -37,7 +38,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME",
             description =
-                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, overload, full-nodes, rolling-upgrade, catalog-down or node-faults.")
+                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, overload, full-nodes, rolling-upgrade, earlier-clients, catalog-down or node-faults.")
     private String name;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
@@ -59,7 +60,8 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "DIR",
-            description = "For rolling-upgrade: an unpacked release or a built checkout of the earlier version.")
+            description =
+                    "For rolling-upgrade and earlier-clients: an unpacked release or a built checkout of the earlier version.")
     private @Nullable Path earlierBuildDirectory;
 
     @Option(names = "--tls", description = "For rolling-upgrade: secures all connections.")
@@ -97,16 +99,17 @@ public final class ScenarioCommand implements Callable<Integer> {
         scenarios.put("node-faults", NodeFaults::new);
         scenarios.put("full-nodes", FullNodes::new);
         scenarios.put("overload", Overload::new);
-        scenarios.put(ROLLING_UPGRADE, this::createRollingUpgrade);
+        scenarios.put(ROLLING_UPGRADE, () -> new RollingUpgrade(openEarlierBuild(), tls));
+        scenarios.put(EARLIER_CLIENTS, () -> new EarlierClients(openEarlierBuild()));
         return scenarios;
     }
 
-    private Scenario createRollingUpgrade() {
+    private EarlierBuild openEarlierBuild() {
         if (earlierBuildDirectory == null) {
-            throw new ParameterException(spec.commandLine(), ROLLING_UPGRADE + " needs --from");
+            throw new ParameterException(spec.commandLine(), name + " needs --from");
         }
         try {
-            return new RollingUpgrade(EarlierBuild.openDirectory(earlierBuildDirectory), tls);
+            return EarlierBuild.openDirectory(earlierBuildDirectory);
         } catch (IOException | IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), "--from: " + e.getMessage(), e);
         }
@@ -133,8 +136,12 @@ public final class ScenarioCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--duration and --two-losses apply only to " + RANDOM_FAULTS);
         }
-        if ((earlierBuildDirectory != null || tls) && !name.equals(ROLLING_UPGRADE)) {
-            throw new ParameterException(spec.commandLine(), "--from and --tls apply only to " + ROLLING_UPGRADE);
+        if (earlierBuildDirectory != null && !name.equals(ROLLING_UPGRADE) && !name.equals(EARLIER_CLIENTS)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--from applies only to " + ROLLING_UPGRADE + " and " + EARLIER_CLIENTS);
+        }
+        if (tls && !name.equals(ROLLING_UPGRADE)) {
+            throw new ParameterException(spec.commandLine(), "--tls applies only to " + ROLLING_UPGRADE);
         }
         if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
             throw new ParameterException(

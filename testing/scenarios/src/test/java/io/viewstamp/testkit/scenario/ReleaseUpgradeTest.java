@@ -1,0 +1,133 @@
+package io.viewstamp.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.EarlierBuild;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.scenario.run.ClusterObserver;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Upgrades real clusters of each earlier release, and runs that release's command and client against the result. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReleaseUpgradeTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void previousReleaseIsUpgradedUnderLoad() throws IOException, InterruptedException {
+        JsonNode result = runScenario("rolling-upgrade", EarlierReleases.buildRelease("0.3.0", directory));
+
+        assertThat(result.required("compared_shard_count").asLong()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void olderReleaseIsUpgradedByAFullStopAndKeepsItsClients(String version) throws IOException, InterruptedException {
+        Path release = EarlierReleases.buildRelease(version, directory);
+
+        assertFullStopUpgrade(EarlierBuild.openDirectory(release));
+        runScenario("earlier-clients", release);
+    }
+
+    private void assertFullStopUpgrade(EarlierBuild build) throws IOException, InterruptedException {
+        ClusterOptions options = new ClusterOptions(3)
+                .setEarlierBuild(build)
+                .setInitialize(false)
+                .setLogDirectory(Files.createDirectory(directory.resolve("full-stop")));
+        try (LocalCluster cluster = LocalCluster.start(options)) {
+            EarlierCommand command = new EarlierCommand(build, cluster.getEndpoints(), directory.resolve("output"));
+            String backup = directory.resolve("orders.backup").toString();
+            command.run("init");
+            command.run("namespace", "create", "orders");
+            command.run("put", "-n", "orders", "order", "saved");
+            command.run("backup", "-n", "orders", backup);
+            assertThatThrownBy(cluster::getStatus).hasMessageContaining("upgrade the cluster first");
+
+            LocalNode firstNode = cluster.getNodes().getFirst();
+            firstNode.terminate();
+            firstNode.setUpgraded(true);
+            firstNode.start();
+            ClusterObserver.waitUntilNoProblems(
+                    "the remedy in the log of " + firstNode,
+                    Duration.ofMillis(100),
+                    () -> firstNode.readLogLines().stream().anyMatch(line -> line.contains("stop all nodes"))
+                            ? List.of()
+                            : List.of("no refusal"));
+            command.run("put", "-n", "orders", "order", "latest");
+
+            cluster.getNodes().forEach(LocalNode::terminate);
+            cluster.getNodes().forEach(node -> node.setUpgraded(true));
+            cluster.startNodes(cluster.getNodes());
+            cluster.waitForStatus(
+                    "the current feature level",
+                    status -> status.getNamespacesCount() == 2
+                            && status.getNamespacesList().stream()
+                                    .allMatch(group -> group.getFeatureLevel() == FeatureLevel.CURRENT));
+
+            assertThat(command.run("get", "-n", "orders", "order")).isEqualTo("latest");
+            command.run("restore", "-n", "restored", backup);
+            assertThat(command.run("get", "-n", "restored", "order")).isEqualTo("saved");
+            command.run("namespace", "transfer-primary", "orders", firstNode.getName());
+            command.run("namespace", "delete", "default", "--yes");
+            assertThat(cluster.getUnexpectedExits()).isEmpty();
+        }
+    }
+
+    private record EarlierCommand(EarlierBuild build, List<String> endpoints, Path outputFile) {
+        /** Returns the standard output of a successful command. */
+        String run(String... arguments) throws IOException, InterruptedException {
+            Path errorFile = outputFile.resolveSibling("errors");
+            ProcessBuilder builder = new ProcessBuilder(build.launcher().toString());
+            builder.command().addAll(List.of(arguments));
+            builder.command().addAll(List.of("--endpoints=" + String.join(",", endpoints), "--timeout=2m"));
+            builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+            int exitCode = builder.redirectOutput(outputFile.toFile())
+                    .redirectError(errorFile.toFile())
+                    .start()
+                    .waitFor();
+            assertThat(exitCode)
+                    .as("%s: %s", builder.command(), contentOf(errorFile.toFile()))
+                    .isZero();
+            return Files.readString(outputFile).strip();
+        }
+    }
+
+    private JsonNode runScenario(String name, Path release) throws IOException {
+        StringWriter output = new StringWriter();
+        int exitCode = new CommandLine(new ScenarioCommand())
+                .setOut(new PrintWriter(output, true))
+                .execute(
+                        name,
+                        "--small",
+                        "--json",
+                        "--from=" + release,
+                        "--output-directory=" + directory.resolve("logs"));
+
+        assertThat(exitCode).as("%s; the logs are in %s", output, directory).isZero();
+        JsonNode result = new ObjectMapper().readTree(output.toString());
+        assertThat(result.required("violation_count").asLong()).isZero();
+        assertThat(result.required("checked_operation_count").asLong()).isPositive();
+        return result;
+    }
+}
