@@ -6,6 +6,9 @@ public final class FeatureGate {
 
     public static int getRequiredLevel(RequestOrBuilder request) {
         Command command = request.getWrite().getCommand();
+        if (command.hasExpectedSettingsVersion()) {
+            return FeatureLevel.SETTINGS_VERSIONS;
+        }
         if (command.getActivate().getLockDelayMillis() != 0) {
             return FeatureLevel.LOCK_HOLDS;
         }

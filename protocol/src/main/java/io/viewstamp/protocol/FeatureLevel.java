@@ -90,6 +90,9 @@ public final class FeatureLevel {
     /** The primary grants release tickets, and execution no longer records acquisitions. */
     public static final int RELEASE_TICKETS = 4;
 
+    /** Administrative commands raise the settings version, and can be conditional on it. */
+    public static final int SETTINGS_VERSIONS = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node or client of {@code ownLevel} works: that of the previous release. */

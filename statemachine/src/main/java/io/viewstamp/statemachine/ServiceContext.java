@@ -104,6 +104,11 @@ public interface ServiceContext {
         return FeatureLevel.CURRENT;
     }
 
+    /** Returns a level that the group may log without a handshake with each member, or {@link FeatureLevel#UNKNOWN}. */
+    default int getGuaranteedFeatureLevel() {
+        return FeatureLevel.UNKNOWN;
+    }
+
     /** Returns true while a backlog may keep the renewals of live clients from reaching this primary in time. */
     default boolean mayRenewalsBeWaiting() {
         return false;

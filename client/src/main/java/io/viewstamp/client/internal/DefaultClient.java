@@ -75,11 +75,7 @@ public final class DefaultClient implements ViewstampClient {
 
     @Override
     public Admin getAdmin() {
-        return new DefaultAdmin(
-                this,
-                route -> getHandle(route.getNamespace()).getRaw().getChannel().offerRoute(route),
-                context,
-                timeoutNanos);
+        return new DefaultAdmin(this, name -> getHandle(name).getRaw(), context, timeoutNanos);
     }
 
     @Override

@@ -286,9 +286,7 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public ShardSetAdmin getShardSetAdmin(String shardSet) {
-        return new DefaultShardSetAdmin(
-                shardSet,
-                command -> write(command, response -> response.getWrite().getRevision()));
+        return new DefaultShardSetAdmin(shardSet, command -> raw.changeSettings(command.build()));
     }
 
     @Override

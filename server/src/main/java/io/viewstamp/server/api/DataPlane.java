@@ -2,6 +2,7 @@ package io.viewstamp.server.api;
 
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
@@ -84,6 +85,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     void requestReconfiguration(long groupId, long expectedEpoch, List<String> members);
 
     void transferPrimary(long groupId, String node);
+
+    /** As {@link #transferPrimary(long, String)}, but does nothing unless the replica is in {@code expectedState}. */
+    void transferPrimary(long groupId, String node, PrimaryState expectedState);
 
     void declareLost(long groupId, long epoch, String node, Runnable onDurable);
 

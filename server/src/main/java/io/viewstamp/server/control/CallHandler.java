@@ -112,7 +112,11 @@ final class CallHandler {
             }
             case TRANSFER_PRIMARY -> {
                 TransferPrimary transfer = call.getTransferPrimary();
-                dataPlane.transferPrimary(transfer.getGroupId(), transfer.getNode());
+                if (transfer.hasExpectedState()) {
+                    dataPlane.transferPrimary(transfer.getGroupId(), transfer.getNode(), transfer.getExpectedState());
+                } else {
+                    dataPlane.transferPrimary(transfer.getGroupId(), transfer.getNode());
+                }
                 yield Futures.completeEmpty().thenApply(reply::setDone);
             }
             case BODY_NOT_SET -> throw Arguments.reject("the call has no body that this release knows");

@@ -17,6 +17,7 @@ import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.transport.RemoteText;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.commands.CommandHandlers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ final class RequestAccess {
             return false;
         }
         Command command = general.message().getWrite().getCommand();
-        return command.hasManageShardSet() || command.hasSetQuota();
+        return CommandHandlers.getHandler(command).isAdministrative(command);
     }
 
     /** {@code namespace} is the name that the cluster has published for the request's group id. */

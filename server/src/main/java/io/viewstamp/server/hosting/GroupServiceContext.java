@@ -145,6 +145,15 @@ final class GroupServiceContext implements ServiceContext {
         return level > FeatureLevel.INITIAL && mayLackGossip() ? FeatureLevel.UNKNOWN : level;
     }
 
+    /** The handshake refuses older members, but a member of the previous release would relay the log to those in gossip. */
+    @Override
+    public int getGuaranteedFeatureLevel() {
+        int minLevel = FeatureLevel.getMinNodeLevel(context.options().featureLevel());
+        return context.transport().getClusterFeatureLevel() >= minLevel && !mayLackGossip()
+                ? minLevel
+                : FeatureLevel.UNKNOWN;
+    }
+
     /** A wiped node can become a primary before it knows of the outdated nodes, but never in a group's first view. */
     private boolean mayLackGossip() {
         if (getNanoTime() - createdNanos >= GOSSIP_DELAY_NANOS) {

@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.ClientRate;
+import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -321,6 +322,21 @@ public final class LocalDataPlane implements DataPlane {
     @Override
     public void transferPrimary(long groupId, String node) {
         postToReplica(groupId, replica -> replica.transferPrimary(node));
+    }
+
+    @Override
+    public void transferPrimary(long groupId, String node, PrimaryState expectedState) {
+        postToOwner(groupId, owner -> {
+            HostedGroup group = owner.findGroup(groupId);
+            HostedReplica replica = group == null ? null : group.describe();
+            if (replica != null
+                    && replica.report().serving()
+                    && replica.report().configuration().epoch() == expectedState.getEpoch()
+                    && replica.report().view() == expectedState.getView()
+                    && replica.info().getSettingsVersion() == expectedState.getSettingsVersion()) {
+                callReplica(owner, groupId, running -> running.transferPrimary(node));
+            }
+        });
     }
 
     @Override

@@ -25,6 +25,11 @@ public interface CommandHandler {
         return false;
     }
 
+    /** Returns true if {@code command} needs the admin right, and raises the settings version when it succeeds. */
+    default boolean isAdministrative(Command command) {
+        return false;
+    }
+
     /** Throws a {@code RequestException} if no state could accept {@code command}. Runs before the command is logged. */
     void validate(Command command);
 

@@ -15,6 +15,11 @@ final class SettingsCommands implements CommandHandler {
     }
 
     @Override
+    public boolean isAdministrative(Command command) {
+        return true;
+    }
+
+    @Override
     public void validate(Command command) {
         checkBounds("quota_bytes", command.getSetQuota().getQuotaBytes(), 1, Long.MAX_VALUE);
     }

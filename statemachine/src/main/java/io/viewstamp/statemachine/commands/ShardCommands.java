@@ -30,6 +30,11 @@ final class ShardCommands implements CommandHandler {
     }
 
     @Override
+    public boolean isAdministrative(Command command) {
+        return command.hasManageShardSet();
+    }
+
+    @Override
     public void validate(Command command) {
         switch (command.getBodyCase()) {
             case JOIN_SHARD_SET -> ShardRequestValidator.validateJoin(command.getJoinShardSet());

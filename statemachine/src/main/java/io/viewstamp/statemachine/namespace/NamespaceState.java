@@ -37,6 +37,10 @@ public final class NamespaceState implements FeatureLevelSource {
     public NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     public Settings settings = Settings.getDefaultInstance();
     public long quotaBytes;
+
+    /** The number of successful administrative commands since {@link FeatureLevel#SETTINGS_VERSIONS}. */
+    public long settingsVersion;
+
     public int featureLevel = FeatureLevel.INITIAL;
 
     private boolean isSuspended;
@@ -88,6 +92,7 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setKeyCount(keys.tree.getRecordCount())
                 .setStoredBytes(keys.getStoredBytes())
                 .setQuotaBytes(quotaBytes)
+                .setSettingsVersion(settingsVersion)
                 .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
                 .setLongestGrantTtlMillis(

@@ -29,7 +29,7 @@ final class FeatureUpgrade {
 
     void raiseLevelIfSupported() {
         if (loggedLevel < FeatureLevel.CURRENT) {
-            int level = context.getSupportedFeatureLevel();
+            int level = Math.max(context.getSupportedFeatureLevel(), context.getGuaranteedFeatureLevel());
             if (level > loggedLevel && log.submit(LogEntry.newBuilder().setFeatureLevel(level))) {
                 loggedLevel = level;
             }

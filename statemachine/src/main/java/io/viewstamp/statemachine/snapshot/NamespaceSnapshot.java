@@ -55,6 +55,7 @@ public final class NamespaceSnapshot implements Snapshot {
                 .setLifecycle(state.lifecycle)
                 .setSettings(state.settings)
                 .setQuotaBytes(state.quotaBytes)
+                .setSettingsVersion(state.settingsVersion)
                 .setHeapDiscountBytes(state.heapDiscount.captureState());
         headerEncoder = state.sessions
                 .captureState()
@@ -194,6 +195,7 @@ public final class NamespaceSnapshot implements Snapshot {
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
+        state.settingsVersion = header.getSettingsVersion();
         state.heapDiscount.restoreState(featureLevel, header.getHeapDiscountBytes());
         try {
             state.keys.deletions.restoreState(header);

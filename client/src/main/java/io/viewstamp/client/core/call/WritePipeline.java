@@ -42,6 +42,7 @@ final class WritePipeline {
     static boolean isExecutedResult(FailureCode code) {
         return switch (code) {
             case FENCED,
+                    SETTINGS_CHANGED,
                     QUOTA_EXCEEDED,
                     SESSION_NOT_FOUND,
                     NOT_FOUND,

@@ -13,6 +13,7 @@ import io.viewstamp.client.core.routing.AdminCall;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.client.internal.request.ResponseFuture;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Sends administrative requests, and composes backup and restore from them. Immutable. */
 public final class DefaultAdmin implements Admin {
@@ -46,20 +48,24 @@ public final class DefaultAdmin implements Admin {
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(5);
 
     private final ViewstampClient client;
-    private final Consumer<Route> routeCache;
+    private final Function<String, DefaultRawNamespace> rawNamespaces;
     private final ClientContext context;
     private final long timeoutNanos;
 
-    public DefaultAdmin(ViewstampClient client, Consumer<Route> routeCache, ClientContext context, long timeoutNanos) {
+    public DefaultAdmin(
+            ViewstampClient client,
+            Function<String, DefaultRawNamespace> rawNamespaces,
+            ClientContext context,
+            long timeoutNanos) {
         this.client = client;
-        this.routeCache = routeCache;
+        this.rawNamespaces = rawNamespaces;
         this.context = context;
         this.timeoutNanos = timeoutNanos;
     }
 
     @Override
     public Admin withTimeout(Duration timeout) {
-        return new DefaultAdmin(client, routeCache, context, Durations.toPositiveNanos("timeout", timeout));
+        return new DefaultAdmin(client, rawNamespaces, context, Durations.toPositiveNanos("timeout", timeout));
     }
 
     @Override
@@ -68,7 +74,7 @@ public final class DefaultAdmin implements Admin {
             if (response.getAdmin().hasRoute()) {
                 // The new namespace is usable at once, before gossip has spread its route.
                 Route route = response.getAdmin().getRoute();
-                routeCache.accept(route);
+                rawNamespaces.apply(route.getNamespace()).getChannel().offerRoute(route);
             }
             return response.getAdmin();
         });
@@ -85,11 +91,11 @@ public final class DefaultAdmin implements Admin {
 
     @Override
     public void setQuota(String name, long quotaBytes) {
-        Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        DefaultRawNamespace namespace = rawNamespaces.apply(name).withTimeoutNanos(timeoutNanos);
         Command command = Command.newBuilder()
                 .setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes))
                 .build();
-        Blocking.call(() -> namespace.getRaw().execute(command));
+        Blocking.call(() -> namespace.changeSettings(command));
     }
 
     @Override

@@ -33,6 +33,8 @@ public final class ClientContext {
     /** Paused or throttled streams, which have no call for the core to fail when it closes. Confined to the loop. */
     private final Set<ResumableStream<?>> suspendedStreams = new LinkedHashSet<>();
 
+    private final SettingsChanges settingsChanges = new SettingsChanges();
+
     private volatile boolean refusesNewSessions;
 
     public ClientContext(ClientCore core, @Nullable Executor callbackExecutor) {
@@ -44,6 +46,10 @@ public final class ClientContext {
 
     public ClientRuntime getRuntime() {
         return core.getRuntime();
+    }
+
+    SettingsChanges getSettingsChanges() {
+        return settingsChanges;
     }
 
     public ClientCore getCore() {

@@ -153,8 +153,7 @@ public final class DefaultRawNamespace implements RawNamespace {
     private <T> CompletableFuture<T> write(
             NamespaceChannel pipelineChannel, Command command, Request extraFields, Function<Response, T> decoder) {
         ResponseFuture<T> future = new ResponseFuture<>(context, decoder);
-        Command fenced =
-                fence == null ? command : command.toBuilder().setFence(fence).build();
+        Command fenced = addFence(command);
         submitCall(
                 Call.createWrite(pipelineChannel, fenced, future)
                         .withExtraFields(extraFields)
@@ -162,6 +161,29 @@ public final class DefaultRawNamespace implements RawNamespace {
                 fenced,
                 future);
         return future;
+    }
+
+    /** Executes an administrative {@code command}, which no delayed attempt of an earlier one undoes. Returns its revision. */
+    public CompletableFuture<Long> changeSettings(Command command) {
+        ResponseFuture<Long> future =
+                new ResponseFuture<>(context, response -> response.getWrite().getRevision());
+        Command fenced = addFence(command);
+        long deadlineNanos = computeDeadlineNanos();
+        Failure failure = Failures.checkRequestSize(fenced);
+        if (failure == null) {
+            context.runOnLoop(() -> context.getSettingsChanges().addChange(this, fenced, deadlineNanos, future));
+        } else {
+            future.onFailure(failure);
+        }
+        return future;
+    }
+
+    private Command addFence(Command command) {
+        return fence == null ? command : command.toBuilder().setFence(fence).build();
+    }
+
+    Call createWrite(Command command, Completion completion) {
+        return Call.createWrite(channel, command, completion).pinToGroup(pinnedGroupId);
     }
 
     /** Submits {@code call} with the timeout, unless {@code body} is oversized. */

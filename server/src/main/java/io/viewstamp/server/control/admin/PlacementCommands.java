@@ -6,6 +6,7 @@ import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.cluster.Arguments;
@@ -15,12 +16,9 @@ import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
-import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
-import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.rpc.Scheduler;
 import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
@@ -28,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Moves and resizes groups, and transfers their primaries. None of this needs the catalog. */
+/** Moves and resizes groups. Neither needs the catalog. */
 final class PlacementCommands {
     /** The end of a target can arrive by gossip before the epoch that reached it. */
     private static final long TARGET_GRACE_MILLIS = 3_000;
@@ -41,7 +39,23 @@ final class PlacementCommands {
     private final GroupStarter starter;
 
     /** A group as its primary has just described it. */
-    record ServingGroup(GroupDescriptor descriptor, int featureLevel, long copyBytes) {}
+    record ServingGroup(GroupDescriptor descriptor, String primary, ReplicaState replica) {
+        int featureLevel() {
+            return replica.getInfo().getFeatureLevel();
+        }
+
+        long copyBytes() {
+            return replica.getCopyBytes();
+        }
+
+        PrimaryState getPrimaryState() {
+            return PrimaryState.newBuilder()
+                    .setEpoch(replica.getEpoch())
+                    .setView(replica.getView())
+                    .setSettingsVersion(replica.getInfo().getSettingsVersion())
+                    .build();
+        }
+    }
 
     PlacementCommands(ControlContext context, PlacementControl placement, GroupStarter starter) {
         this.context = context;
@@ -59,14 +73,12 @@ final class PlacementCommands {
                                 context, List.of(primary), Survey.newBuilder().addGroupIds(groupId))
                         .thenApply(survey -> {
                             ReplicaState replica = survey.getReplicas(groupId).get(primary);
-                            if (replica == null) {
+                            if (replica == null || !replica.getServing()) {
                                 throw new ControlException(
-                                        FailureCode.UNAVAILABLE, "node " + primary + " did not report its replica");
+                                        FailureCode.UNAVAILABLE,
+                                        "node " + primary + " did not report a serving replica");
                             }
-                            return new ServingGroup(
-                                    context.requireGroup(groupId),
-                                    replica.getInfo().getFeatureLevel(),
-                                    replica.getCopyBytes());
+                            return new ServingGroup(context.requireGroup(groupId), primary, replica);
                         }));
         return Futures.explainFailure(
                 context.scheduler().retry(servingDeadlineNanos, attempt),
@@ -78,6 +90,7 @@ final class PlacementCommands {
         long groupId = group.descriptor().groupId();
         return RequestBinding.newBuilder()
                 .setGroupId(groupId)
+                .setPrimaryState(group.getPrimaryState())
                 .setIntentVersion(placement.createIntentVersion(placement.getTargetVersion(groupId)))
                 .build();
     }
@@ -182,45 +195,7 @@ final class PlacementCommands {
         }
     }
 
-    CompletableFuture<Empty> transferPrimary(GroupDescriptor group, String node, long deadlineNanos) {
-        context.requireMember(node);
-        Call.Builder call = Call.newBuilder()
-                .setTransferPrimary(
-                        TransferPrimary.newBuilder().setGroupId(group.groupId()).setNode(node));
-        checkGroupMember(group.groupId(), node);
-        checkReachable(node);
-        Supplier<CompletableFuture<Empty>> attempt = () -> new GroupClient(context, group)
-                .confirmPrimary(deadlineNanos)
-                .thenCompose(primary -> {
-                    if (primary.equals(node)) {
-                        return Futures.completeEmpty();
-                    }
-                    checkGroupMember(group.groupId(), node);
-                    return context.rpc()
-                            .call(primary, call, NodeRpc.QUERY_TIMEOUT_MILLIS)
-                            .thenApply(_ -> {
-                                throw new ControlException(
-                                        FailureCode.UNAVAILABLE,
-                                        primary + " is primary, and waits for " + node + " to catch up");
-                            });
-                });
-        return Futures.explainFailure(
-                context.scheduler().retry(deadlineNanos, attempt),
-                FailureCode.OUTCOME_UNKNOWN,
-                "the transfer has not finished");
-    }
-
-    private void checkGroupMember(long groupId, String node) {
-        GroupDescriptor group = context.requireGroup(groupId);
-        if (!group.members().contains(node)) {
-            throw new ControlException(
-                    FailureCode.FAILED_PRECONDITION,
-                    "node " + node + " is not among the members " + group.members() + " of namespace "
-                            + Descriptors.getDisplayName(group));
-        }
-    }
-
-    private void checkReachable(String node) {
+    void checkReachable(String node) {
         if (!context.directory().isReachable(node)) {
             throw new ControlException(FailureCode.FAILED_PRECONDITION, "node " + node + " is unreachable");
         }

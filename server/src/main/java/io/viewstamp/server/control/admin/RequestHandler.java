@@ -13,13 +13,13 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
-import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
 import io.viewstamp.server.control.catalog.CatalogClient;
 import io.viewstamp.server.control.catalog.CatalogProposer;
@@ -169,8 +169,8 @@ public final class RequestHandler {
                         request,
                         resize.getNamespace(),
                         deadlineNanos,
-                        (group, binding) ->
-                                placementCommands.resize(group, resize.getReplicaCount(), binding, deadlineNanos));
+                        (group, binding) -> respondDone(
+                                placementCommands.resize(group, resize.getReplicaCount(), binding, deadlineNanos)));
             }
             case MOVE_NAMESPACE -> {
                 MoveNamespaceRequest move = request.getMoveNamespace();
@@ -178,17 +178,15 @@ public final class RequestHandler {
                         request,
                         move.getNamespace(),
                         deadlineNanos,
-                        (group, binding) -> placementCommands.move(group, move.getNodesList(), binding, deadlineNanos));
+                        (group, binding) -> respondDone(
+                                placementCommands.move(group, move.getNodesList(), binding, deadlineNanos)));
             }
-            case TRANSFER_PRIMARY -> {
-                TransferPrimaryRequest transfer = request.getTransferPrimary();
-                yield runOnGroup(
+            case TRANSFER_PRIMARY ->
+                runOnGroup(
                         request,
-                        transfer.getNamespace(),
+                        request.getTransferPrimary().getNamespace(),
                         deadlineNanos,
-                        (group, _) -> placementCommands.transferPrimary(
-                                group.descriptor(), transfer.getNode(), deadlineNanos));
-            }
+                        (group, binding) -> transferPrimary(request, group, binding, deadlineNanos));
             case DRAIN_NODE -> {
                 String node = request.getDrainNode().getNode();
                 yield runOnNode(request, node, binding -> nodeCommands.drain(node, binding, deadlineNanos));
@@ -248,7 +246,7 @@ public final class RequestHandler {
             AdminRequest request,
             String name,
             long deadlineNanos,
-            BiFunction<PlacementCommands.ServingGroup, RequestBinding, CompletableFuture<Empty>> command) {
+            BiFunction<PlacementCommands.ServingGroup, RequestBinding, CompletableFuture<AdminResponse>> command) {
         return catalog.resolveGroup(name)
                 .thenCompose(known -> confirmCurrentGroup(known, deadlineNanos))
                 .thenCompose(group ->
@@ -258,8 +256,35 @@ public final class RequestHandler {
                                         FailureCode.FAILED_PRECONDITION,
                                         "namespace " + name + " was replaced after this request began");
                             }
-                            return respondDone(command.apply(group, binding));
+                            return command.apply(group, binding);
                         }));
+    }
+
+    /** Only a client that still waits continues in a later state: it repeats its request with the new binding. */
+    private CompletableFuture<AdminResponse> transferPrimary(
+            AdminRequest request, PlacementCommands.ServingGroup group, RequestBinding binding, long deadlineNanos) {
+        // A node of the previous release creates bindings without that state.
+        PrimaryState boundState = binding.hasPrimaryState() ? binding.getPrimaryState() : group.getPrimaryState();
+        return new PrimaryTransfer(
+                        context,
+                        placementCommands,
+                        group.descriptor(),
+                        request.getTransferPrimary().getNode(),
+                        deadlineNanos)
+                .transferFrom(boundState)
+                .thenCompose(newBinding -> {
+                    if (newBinding.isEmpty()) {
+                        return respondDone(Futures.completeEmpty());
+                    }
+                    if (!request.getReturnsBinding()) {
+                        throw new ControlException(
+                                FailureCode.OUTCOME_UNKNOWN,
+                                "another change of the group has interrupted the transfer");
+                    }
+                    return completedFuture(AdminResponse.newBuilder()
+                            .setBinding(newBinding.get())
+                            .build());
+                });
     }
 
     /** If {@code known} has ended, its name may have a successor that gossip has not brought yet. */

@@ -88,7 +88,7 @@ class ReleaseUpgradeTest {
             assertThat(command.run("get", "-n", "orders", "order")).isEqualTo("latest");
             command.run("restore", "-n", "restored", backup);
             assertThat(command.run("get", "-n", "restored", "order")).isEqualTo("saved");
-            command.run("namespace", "transfer-primary", "orders", firstNode.getName());
+            command.run("namespace", "transfer-primary", "orders", "--to=" + firstNode.getName());
             command.run("namespace", "delete", "default", "--yes");
             assertThat(cluster.getUnexpectedExits()).isEmpty();
         }

@@ -6,8 +6,13 @@ import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt of an administrative request arrives late, as after the pause of the node that forwards it. */
 class DelayedRequestTest {
@@ -146,6 +151,62 @@ class DelayedRequestTest {
 
         assertThat(cluster.runExpectingFailure("n2", removal, FailureCode.FAILED_PRECONDITION))
                 .contains("has restarted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n4", "n6"})
+    void delayedTransferDoesNotUndoALaterOneEvenIfThatChangedNothing(String laterPrimary) {
+        createNamespace();
+        cluster.runForMillis(1_000);
+        AdminRequest.Builder delayed = Requests.transferPrimary("orders", "n5").setReturnsBinding(true);
+        delayed.setBinding(cluster.run("n1", delayed).getBinding());
+        runWithBinding(Requests.transferPrimary("orders", laterPrimary));
+
+        AdminResponse response = cluster.run("n2", delayed);
+        cluster.runForMillis(2_000);
+
+        assertThat(cluster.getStatus("n1", "orders").getPrimary()).isEqualTo(laterPrimary);
+        assertThat(cluster.run("n2", delayed.setBinding(response.getBinding())).hasDone())
+                .as("a client that still waits continues with the new binding")
+                .isTrue();
+        assertThat(cluster.getStatus("n1", "orders").getPrimary()).isEqualTo("n5");
+    }
+
+    @Test
+    void transferThatIsDelayedOnItsWayToThePrimaryDoesNotUndoALaterOne() {
+        createNamespace();
+        cluster.runForMillis(1_000);
+        int heldCallCount = 0;
+        for (long offsetMicros = 10; offsetMicros < 20_000; offsetMicros += offsetMicros / 4) {
+            AdminRequest.Builder delayed =
+                    Requests.transferPrimary("orders", "n5").setReturnsBinding(true);
+            delayed.setBinding(cluster.run("n1", delayed).getBinding());
+            CompletableFuture<Response> response = cluster.sendAdmin("n2", delayed);
+            cluster.scheduler.runFor(offsetMicros * Scheduler.MICROSECOND);
+            cluster.getNode("n2").stallConnections("n4", 400);
+
+            runWithBinding(Requests.transferPrimary("orders", "n4"));
+            cluster.runForMillis(1_000);
+
+            heldCallCount += cluster.await(response).getAdmin().hasBinding() ? 1 : 0;
+            assertThat(cluster.getStatus("n1", "orders").getPrimary())
+                    .as("offsetMicros=%d", offsetMicros)
+                    .isEqualTo("n4");
+        }
+        assertThat(heldCallCount).isPositive();
+    }
+
+    @Test
+    void transferToThePresentPrimaryKeepsTheViewAndTheQuota() {
+        createNamespace();
+        cluster.runForMillis(1_000);
+        NamespaceStatus initial = cluster.getStatus("n1", "orders");
+
+        runWithBinding(Requests.transferPrimary("orders", "n4"));
+
+        NamespaceStatus latest = cluster.getStatus("n1", "orders");
+        assertThat(latest.getView()).isEqualTo(initial.getView());
+        assertThat(latest.getQuotaBytes()).isEqualTo(initial.getQuotaBytes());
     }
 
     /** Runs {@code request} as the Java client does, and returns its last attempt. */

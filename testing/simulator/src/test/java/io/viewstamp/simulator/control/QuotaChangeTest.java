@@ -9,6 +9,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SetQuotaRequest;
+import io.viewstamp.server.api.NodeOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,32 @@ class QuotaChangeTest {
         assertThat(recovered.getGroupId()).isNotEqualTo(groupId);
         assertThat(recovered.getQuotaBytes()).isEqualTo(1000);
         assertThat(recovered.getStoredBytes()).isGreaterThan(2000);
+    }
+
+    @Test
+    void delayedChangeDoesNotUndoALaterOneThatKeptTheValueAlsoAfterARecoveryFromACheckpoint() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = cluster.getStatus("n1", "default").getGroupId();
+        Request.Builder delayed = createRequest(1000);
+        delayed.getWriteBuilder().getCommandBuilder().setExpectedSettingsVersion(0);
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, createRequest(Limits.DEFAULT_QUOTA_BYTES)));
+        long logBytes = 2 * NodeOptions.DEFAULT.minCheckpointLogBytes();
+        for (long writtenBytes = 0; writtenBytes < logBytes; writtenBytes += 500_000) {
+            cluster.put(groupId, "key", "v".repeat(500_000));
+        }
+        for (String node : cluster.getNodeNames()) {
+            cluster.getNode(node).restartEmpty();
+            cluster.runForMillis(10_000);
+        }
+
+        assertThat(cluster.offer(groupId, cluster.getNodeNames(), delayed)
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.SETTINGS_CHANGED);
+
+        assertThat(cluster.getStatus("n1", "default").getQuotaBytes()).isEqualTo(Limits.DEFAULT_QUOTA_BYTES);
+        delayed.getWriteBuilder().getCommandBuilder().setExpectedSettingsVersion(1);
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, delayed));
     }
 
     @Test

@@ -388,7 +388,10 @@ public final class ScriptedCluster {
 
     private static boolean isDefinite(Response response) {
         FailureCode code = response.getFailure().getCode();
-        return !response.hasFailure() || code == FailureCode.FENCED || code == FailureCode.FAILED_PRECONDITION;
+        return !response.hasFailure()
+                || code == FailureCode.FENCED
+                || code == FailureCode.SETTINGS_CHANGED
+                || code == FailureCode.FAILED_PRECONDITION;
     }
 
     /** Repeats a request until the group answers it. */

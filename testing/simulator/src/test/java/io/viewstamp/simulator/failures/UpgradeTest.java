@@ -12,6 +12,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
+import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -86,6 +87,18 @@ class UpgradeTest extends ScriptedFailureTest {
         cluster.getNode("n3").kill();
 
         assertThat(new ScriptedClient(cluster, "worker").put("key", "value")).isPositive();
+    }
+
+    @Test
+    void newGroupHasThePreviousLevelAlthoughItsPrimaryCannotReachAMember() {
+        cluster = ScriptedCluster.startInitialized(5, seed);
+        cluster.network.blockLink("n4", "n5", 600 * Scheduler.SECOND);
+        cluster.network.blockLink("n5", "n4", 600 * Scheduler.SECOND);
+        restartWithLevel("n4", FeatureLevel.CURRENT);
+
+        cluster.run("n1", Requests.create("orders", "n4", "n5", "n1"));
+
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
     }
 
     /** The namespace "orders" is on n1, n2 and n3. Only n5 is outdated. */
