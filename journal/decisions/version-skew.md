@@ -29,20 +29,27 @@ The Java client refuses nodes below level 3 too. Its checks before `restore` and
 - A client below level 3 gets no notices of an upload's progress.
 - A removed node that is started with an old release and its old disk can still serve a replaced group. No new node can reach it, so the guarantees list this outside the fault model, and the refusal says to erase the disk first.
 
-## Level 3 is not logged unconditionally
+## Logging level 3 without handshakes
 
-A new group starts at level 1, and used to stay there until its primary had a handshake with each member. The plan was to log level 3 at once, since the handshake refuses anything lower.
-That is unsafe with three releases: a backup of 0.3.0 carries the uncommitted entry through a view change to a member of 0.1.0, which does not know the entry.
-So the primary logs level 3 without the handshakes, but only if gossip knows no lower node. Level 4 still needs them.
-The two answers are separate methods of `ServiceContext`, because a request that needs level 4 must get the temporary `UNAVAILABLE`, not `UNSUPPORTED`, while a member is merely unreachable.
+A group used to stay at its level until all nodes supported the next one, and its primary had a handshake with each member. After a full stop, one absent old node would thus keep every group at level 1 or 2, with the bugs of those levels.
+The plan was to log level 3 unconditionally, since the handshake refuses anything lower. A backup of 0.3.0 can still relay that entry to an older member, so we read what the old releases do with it:
+
+| Release | Active namespace | Before the activation |
+|---|---|---|
+| 0.2.0 | Stops the replica | Stops the replica |
+| 0.1.0 | Stops the replica | **Skips the entry**, and then executes the log differently |
+
+Our first guess was that any old member is unsafe, and the second that none is. The rule is now: a primary logs level 3 at once, except in an inactive namespace while gossip knows a node of level 1. That namespace follows directly after its activation.
+Level 4 still needs all nodes and the handshakes. The two answers are separate methods of `ServiceContext`, because a request that needs level 4 must get the temporary `UNAVAILABLE`, not `UNSUPPORTED`, while a member is merely unreachable.
 
 ## Cost
 
 - A cluster of 0.1.0 or 0.2.0 needs two rolling upgrades, or one full stop.
+- A member of 0.1.0 or 0.2.0 that still runs beside 0.3.0 stops its replica once that group has had an upgraded primary.
 - A forgotten dead node of such a release blocks three commands until it is removed. The refusal names it.
-- The main code lost DELETED lines and gained ADDED.
+- The main code lost 703 lines and gained 218.
 
 ## What went wrong
 
-- Tests of groups at level 1 or 2 had used nodes of that level, which the client now refuses. Such groups still exist after a full stop while an old node is absent, and `ScriptedCluster.startWithGroupLevel` builds exactly that.
+- Tests of groups at level 1 or 2 had used nodes of that level, which the client now refuses. Such groups still exist under a primary of 0.3.0 while an old node is absent, and `ScriptedCluster.startWithGroupLevel` builds exactly that.
 - Two checks of "level above 1" also meant "the state is loaded", because an absent state reports level 1. Their first replacement, `!isLoading()`, missed the stopped replica, which has neither a state nor a loader. We noticed it in the next refactoring, not by a test.

@@ -95,7 +95,7 @@ public final class FeatureLevel {
 
     private FeatureLevel() {}
 
-    /** Returns the lowest level of a node with which a node or client of {@code ownLevel} works: that of the previous release. */
+    /** Returns the lowest level of a node with which a node of {@code ownLevel} works: that of the previous release. */
     public static int getMinNodeLevel(int ownLevel) {
         return ownLevel - 1;
     }

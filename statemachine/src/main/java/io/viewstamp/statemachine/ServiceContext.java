@@ -105,7 +105,7 @@ public interface ServiceContext {
     }
 
     /** Returns a level that the group may log without a handshake with each member, or {@link FeatureLevel#UNKNOWN}. */
-    default int getGuaranteedFeatureLevel() {
+    default int getGuaranteedFeatureLevel(boolean isActive) {
         return FeatureLevel.UNKNOWN;
     }
 

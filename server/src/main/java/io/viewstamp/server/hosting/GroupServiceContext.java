@@ -145,12 +145,17 @@ final class GroupServiceContext implements ServiceContext {
         return level > FeatureLevel.INITIAL && mayLackGossip() ? FeatureLevel.UNKNOWN : level;
     }
 
-    /** The handshake refuses older members, but a member of the previous release would relay the log to those in gossip. */
+    /**
+     * Only nodes of at least the previous level acknowledge this primary. They may relay the log to an older member, which
+     * stops at the entry that raises the level. Release 0.1.0 skips that entry in a namespace that is not active yet.
+     */
     @Override
-    public int getGuaranteedFeatureLevel() {
-        int minLevel = FeatureLevel.getMinNodeLevel(context.options().featureLevel());
-        return context.transport().getClusterFeatureLevel() >= minLevel && !mayLackGossip()
-                ? minLevel
+    public int getGuaranteedFeatureLevel(boolean isActive) {
+        boolean isSafe =
+                isActive || (context.transport().getClusterFeatureLevel() > FeatureLevel.INITIAL && !mayLackGossip());
+        // A simulated node of an earlier release waits for its handshakes.
+        return isSafe && context.options().featureLevel() == FeatureLevel.CURRENT
+                ? FeatureLevel.PREVIOUS
                 : FeatureLevel.UNKNOWN;
     }
 

@@ -27,9 +27,9 @@ final class FeatureUpgrade {
         return loggedLevel;
     }
 
-    void raiseLevelIfSupported() {
+    void raiseLevelIfSupported(boolean isActive) {
         if (loggedLevel < FeatureLevel.CURRENT) {
-            int level = Math.max(context.getSupportedFeatureLevel(), context.getGuaranteedFeatureLevel());
+            int level = Math.max(context.getSupportedFeatureLevel(), context.getGuaranteedFeatureLevel(isActive));
             if (level > loggedLevel && log.submit(LogEntry.newBuilder().setFeatureLevel(level))) {
                 loggedLevel = level;
             }

@@ -153,7 +153,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     /** Needs no quorum confirmation, because a deposed primary cannot commit the release. */
     private void grantTicket(Request request, Caller caller) {
-        upgrade.raiseLevelIfSupported();
+        upgrade.raiseLevelIfSupported(state.isActive());
         if (upgrade.getLoggedLevel() < FeatureLevel.RELEASE_TICKETS) {
             // The etcd calls through a node of 0.3.0 have no release_barrier.
             throw new RequestException(
@@ -178,7 +178,7 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
-        upgrade.raiseLevelIfSupported();
+        upgrade.raiseLevelIfSupported(state.isActive());
         Failure ticketRefusal = tickets.admitWrite(decoded);
         if (decoded instanceof ClientRequest.Put put
                 && ticketRefusal == null
@@ -396,7 +396,7 @@ final class WriteProcessor implements PrimaryInputs {
         if (!state.isActive()) {
             return;
         }
-        upgrade.raiseLevelIfSupported();
+        upgrade.raiseLevelIfSupported(state.isActive());
         isCompactorTickDue = true;
         tickCompactorIfDue();
         sessionTimers.markLateSessions();

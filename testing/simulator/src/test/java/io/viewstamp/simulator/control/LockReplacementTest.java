@@ -508,7 +508,7 @@ class LockReplacementTest {
     }
 
     @Test
-    void restoreWaitsIfABrokenLinkKeepsTheNewGroupAtFeatureLevelOne() {
+    void restoreWaitsIfABrokenLinkKeepsTheNewGroupAtThePreviousFeatureLevel() {
         cluster = ScriptedCluster.startInitialized(5, 1);
         cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
         cluster.network.blockLink("n4", "n5", 600 * Scheduler.SECOND);
@@ -533,9 +533,10 @@ class LockReplacementTest {
                                         .setNamespace("default"))));
 
         ScriptedCluster.requireSuccess(cluster.await(restore));
-        assertThat(cluster.getStatus("n1", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.INITIAL);
-        assertThat(tryLock(groupId, "truck/%x")).isTrue();
-        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
+        assertThat(cluster.getStatus("n1", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
+        // The group itself measures this wait, on a clock that may run 2% fast.
+        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS * 98 / 100);
     }
 
     @Test

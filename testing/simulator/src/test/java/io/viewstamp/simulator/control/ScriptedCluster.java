@@ -113,7 +113,7 @@ public final class ScriptedCluster {
     }
 
     /**
-     * Returns nodes of the current release whose groups stay at {@code groupLevel}, because the further node
+     * Returns nodes of the previous release whose groups stay at {@code groupLevel}, because the further node
      * {@link #ABSENT_NODE} had that level and has not been started since a full stop.
      */
     public static ScriptedCluster startWithGroupLevel(int nodeCount, long seed, int groupLevel) {
@@ -123,14 +123,14 @@ public final class ScriptedCluster {
         cluster.nodes.values().forEach(ScriptedNode::kill);
         cluster.nodes.remove(ABSENT_NODE);
         for (ScriptedNode node : cluster.nodes.values()) {
-            node.setFeatureLevel(FeatureLevel.CURRENT);
+            node.setFeatureLevel(Math.max(groupLevel, FeatureLevel.PREVIOUS));
             node.start();
         }
         cluster.runForMillis(10_000);
         return cluster;
     }
 
-    /** Lets the groups of {@link #startWithGroupLevel} raise their level. */
+    /** Lets the groups of {@link #startWithGroupLevel} raise their level to that of their nodes. */
     public void removeAbsentNode() {
         run("n1", Requests.remove(ABSENT_NODE, false));
     }

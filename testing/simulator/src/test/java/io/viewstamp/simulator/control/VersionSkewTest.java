@@ -75,6 +75,19 @@ class VersionSkewTest {
         cluster.run("n1", Requests.delete("default"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.INITIAL, UNSUPPORTED_LEVEL})
+    void groupsReachThePreviousLevelWhileAnUnsupportedMemberIsAbsent(int featureLevel) {
+        startCluster(featureLevel);
+
+        upgradeAfterFullStop("n2", "n3", "n4", "n5");
+
+        assertThat(cluster.getStatus("n2", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        restartWithLevel(FeatureLevel.CURRENT, "n1");
+        cluster.waitUntilHealthy("default", "orders");
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+    }
+
     @Test
     void nodeThatSkipsAReleaseIsIsolatedUntilTheOthersFollow() {
         startCluster(UNSUPPORTED_LEVEL);
@@ -92,7 +105,7 @@ class VersionSkewTest {
     /** Only the nodes of the previous release, n2 and one of n3 and n4, exchange gossip with both other releases. */
     @ParameterizedTest
     @CsvSource({"n3, n4, n4", "n3, n4, n3", "n4, n3, n4"})
-    void threeReleasesReplaceNoNamespaceAndKeepTheirLevel(String previousNode, String currentNode, String primary) {
+    void threeReleasesReplaceNoNamespace(String previousNode, String currentNode, String primary) {
         startCluster(UNSUPPORTED_LEVEL);
         restartWithLevel(FeatureLevel.PREVIOUS, "n2", previousNode);
         restartWithLevel(FeatureLevel.CURRENT, currentNode, "n5");
@@ -102,7 +115,7 @@ class VersionSkewTest {
         assertReplacementsAreRefused(primary.equals(currentNode) ? previousNode : currentNode, "[n1]");
 
         cluster.put(groupId, "key", "new");
-        assertThat(cluster.getStatus("n2", "orders").getFeatureLevel()).isEqualTo(UNSUPPORTED_LEVEL);
+        assertThat(cluster.getStatus("n2", "orders").getFeatureLevel()).isLessThan(FeatureLevel.CURRENT);
         restartWithLevel(FeatureLevel.CURRENT, "n1");
         cluster.run("n5", Requests.delete("default"));
         assertThat(cluster.getValues(groupId, "key")).containsExactly("new");

@@ -47,13 +47,14 @@ class DelayedSettingsChangeTest extends ScriptedFailureTest {
     /** Returns the count after each run, in which a resize is held back from another moment of its call until after a later one. */
     private List<Integer> runDelayedResizes() {
         List<Integer> shardCounts = new ArrayList<>();
-        for (long offsetMicros = 10; offsetMicros < 20_000; offsetMicros *= 2) {
+        for (long offsetMicros = 10; offsetMicros < 20_000; offsetMicros += offsetMicros / 2) {
             ScriptedClient operator = new ScriptedClient(cluster, "operator" + offsetMicros);
             operator.put("registration", "");
             CompletableFuture<Long> delayed =
                     getAdmin(operator, Duration.ofMillis(100)).resizeAsync(2 * SHARD_COUNT);
             cluster.scheduler.runFor(offsetMicros * Scheduler.MICROSECOND);
-            operator.process.stallConnections(cluster.getNodeNames(), 100, Scheduler.SECOND);
+            // A stall of the open connections would not stop the attempt that the client sends on a new one.
+            cluster.getNodeNames().forEach(node -> cluster.network.blockLink(operator.host, node, Scheduler.SECOND));
             operator.await(delayed.handle((_, _) -> 0));
 
             client.await(getAdmin(client, Duration.ofSeconds(30)).resizeAsync(SHARD_COUNT));

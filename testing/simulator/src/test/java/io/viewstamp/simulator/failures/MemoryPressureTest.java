@@ -1126,7 +1126,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
             client.startCalls(50, 10, _ -> client.namespace.putAsync("probe", value))
                     .forEach(client::await);
             node.setLimits(LIMITS);
-
+            node.setFeatureLevel(FeatureLevel.CURRENT);
             node.start();
             cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
             client.startCalls(50, 10, _ -> client.namespace.putAsync("probe", value))

@@ -11,7 +11,6 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -199,9 +198,14 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @Test
-    @ExpectedFailure("Below feature level 3, a predecessor's join in a further namespace can displace its successor")
-    void predecessorDisplacesNobodyInAFurtherNamespaceAtLevelTwo() {
+    void predecessorDisplacesNobodyInAFurtherNamespaceWhileANodeOfLevelTwoIsAbsent() {
         startClusterWithGroupLevel(2);
+        for (String node : cluster.getNodeNames()) {
+            cluster.getNode(node).kill();
+            cluster.getNode(node).setFeatureLevel(FeatureLevel.CURRENT);
+            cluster.getNode(node).start();
+            cluster.runForMillis(5_000);
+        }
         assertTakeoverInFurtherNamespace();
     }
 
