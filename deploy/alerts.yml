@@ -74,6 +74,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses requests because it is overloaded."
+      - alert: ViewstampLockWaitUnstated
+        expr: max(max_over_time(viewstamp_lock_waits_unstated[150s])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A replaced namespace refuses leases and locks. viewstamp status names it and the longest known TTL.
+            Run viewstamp namespace set-lock-wait NAME DURATION.
       - alert: ViewstampQuotaAlmostFull
         expr: max(max_over_time(viewstamp_max_quota_usage_ratio[150s])) > 0.8
         for: 5m

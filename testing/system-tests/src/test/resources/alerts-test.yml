@@ -22,6 +22,7 @@ tests:
       - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="+Inf"}', values: '0+100x30'}
       - {series: 'viewstamp_request_failures_total{job="viewstamp",code="overloaded"}', values: '0+120x30'}
       - {series: 'viewstamp_max_quota_usage_ratio{job="viewstamp"}', values: '0.9+0x30'}
+      - {series: 'viewstamp_lock_waits_unstated{job="viewstamp"}', values: '1+0x30'}
       - {series: 'viewstamp_resource_used{job="viewstamp",resource="memory_bytes"}', values: '90+0x30'}
       - {series: 'viewstamp_resource_limit{job="viewstamp",resource="memory_bytes"}', values: '100+0x30'}
       - {series: 'jvm_memory_used_bytes{job="viewstamp",area="heap"}', values: '95+0x30'}
@@ -43,6 +44,7 @@ tests:
           - {labels: '{alertname="ViewstampSlowDisk"}', value: 1}
           - {labels: '{alertname="ViewstampOverloaded"}', value: 1}
           - {labels: '{alertname="ViewstampQuotaAlmostFull"}', value: 1}
+          - {labels: '{alertname="ViewstampLockWaitUnstated"}', value: 1}
           - {labels: '{alertname="ViewstampBudgetAlmostExhausted"}', value: 1}
           - {labels: '{alertname="ViewstampHeapAlmostFull"}', value: 1}
           - {labels: '{alertname="ViewstampInternalError"}', value: 1}
@@ -66,6 +68,7 @@ tests:
       - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="+Inf"}', values: '0+100x30'}
       - {series: 'viewstamp_request_failures_total{job="viewstamp",code="overloaded"}', values: '0+1x30'}
       - {series: 'viewstamp_max_quota_usage_ratio{job="viewstamp"}', values: '0.5+0x30'}
+      - {series: 'viewstamp_lock_waits_unstated{job="viewstamp"}', values: '0+0x30'}
       - {series: 'viewstamp_resource_used{job="viewstamp",resource="memory_bytes"}', values: '50+0x30'}
       - {series: 'viewstamp_resource_limit{job="viewstamp",resource="memory_bytes"}', values: '100+0x30'}
       - {series: 'jvm_memory_used_bytes{job="viewstamp",area="heap"}', values: '50+0x30'}

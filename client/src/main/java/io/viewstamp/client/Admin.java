@@ -7,7 +7,6 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.MoveNamespaceRequest;
-import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NodeName;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
@@ -20,8 +19,10 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Cluster administration. Any node serves these calls, and the client retries them on other nodes. */
 public interface Admin {
@@ -72,11 +73,24 @@ public interface Admin {
                 .getNamespacesList();
     }
 
-    /** Returns once the name is free. */
+    /** As {@link #deleteNamespace(String, LockWait)} without a statement. */
     default void deleteNamespace(String namespace) {
-        call(AdminRequest.newBuilder()
-                .setDeleteNamespace(NamespaceName.newBuilder().setNamespace(namespace)));
+        deleteNamespace(namespace, null);
     }
+
+    /**
+     * Returns once the name is free.
+     *
+     * @param lockWait required if an ephemeral key has a TTL above 5 minutes
+     * @return the wait that the next namespace of this name inherits, if it is unstated or longer than 5 minutes
+     */
+    Optional<LockWaitStatus> deleteNamespace(String namespace, @Nullable LockWait lockWait);
+
+    /** Returns the wait after a restore, a forced recovery or a deletion, or empty if locks are granted. */
+    Optional<LockWaitStatus> getLockWait(String namespace);
+
+    /** Starts the namespace's unstated or running wait anew. Returns false, and has no effect, if it does not wait. */
+    boolean setLockWait(String namespace, LockWait lockWait);
 
     default void resizeNamespace(String namespace, int replicaCount) {
         call(AdminRequest.newBuilder()
@@ -117,12 +131,17 @@ public interface Admin {
                 .setSetBalancer(SetBalancerRequest.newBuilder().setPaused(paused)));
     }
 
-    /** Continues {@code namespace} as a new group from a surviving replica. Acknowledged writes may be lost. */
+    /** As {@link #forceRecovery(String, LockWait)} without a statement. */
     default Route forceRecovery(String namespace) {
-        return call(AdminRequest.newBuilder()
-                        .setForceRecovery(NamespaceName.newBuilder().setNamespace(namespace)))
-                .getRoute();
+        return forceRecovery(namespace, null);
     }
+
+    /**
+     * Continues {@code namespace} as a new group from a surviving replica. Acknowledged writes may be lost.
+     *
+     * @param lockWait without it, etcd leases and ephemeral keys are refused until {@link #setLockWait}
+     */
+    Route forceRecovery(String namespace, @Nullable LockWait lockWait);
 
     /** Writes all keys except ephemeral ones, read at one revision. Blocks; flushes but does not close {@code output}. */
     BackupProgress backupNamespace(String namespace, OutputStream output, Consumer<BackupProgress> progress)
@@ -135,10 +154,24 @@ public interface Admin {
     /** Reads all of {@code file} and returns its totals. A damaged file fails with {@link InvalidArgumentException}. */
     BackupProgress verifyBackup(Path file) throws IOException;
 
+    /** As {@link #restoreNamespace(String, int, Path, LockWait, Consumer)} without a statement. */
+    default BackupProgress restoreNamespace(
+            String namespace, int replicaCount, Path file, Consumer<BackupProgress> progress) throws IOException {
+        return restoreNamespace(namespace, replicaCount, file, null, progress);
+    }
+
     /**
      * Verifies all of {@code file}, then creates {@code namespace} from it. Blocks. A damaged file fails with
      * {@link InvalidArgumentException} before anything changes, and an existing namespace with ALREADY_EXISTS.
+     *
+     * @param lockWait without it, etcd leases and ephemeral keys are refused until {@link #setLockWait}, except in the
+     *     first restore after this cluster has deleted the backup's source while that was serving
      */
-    BackupProgress restoreNamespace(String namespace, int replicaCount, Path file, Consumer<BackupProgress> progress)
+    BackupProgress restoreNamespace(
+            String namespace,
+            int replicaCount,
+            Path file,
+            @Nullable LockWait lockWait,
+            Consumer<BackupProgress> progress)
             throws IOException;
 }

@@ -68,7 +68,7 @@ class BackupTest {
     private Response.Builder respondToRequest(Request request) {
         if (request.hasGetNamespaceInfo()) {
             return Response.newBuilder()
-                    .setGetNamespaceInfo(NamespaceInfo.newBuilder().setSuccessorDelayMillis(90_000));
+                    .setGetNamespaceInfo(NamespaceInfo.newBuilder().setLongestTtlMillis(90_000));
         }
         if (request.getAdmin().hasStatus() && isNextStatusUnjoined.getAndSet(false)) {
             ClusterStatus.Builder unjoined = ClusterStatus.newBuilder().setReportingNode("n6");
@@ -123,7 +123,7 @@ class BackupTest {
                         .setSource(BackupSource.newBuilder()
                                 .setClusterId(7)
                                 .setNamespace("source")
-                                .setSuccessorDelayMillis(90_000))
+                                .setLongestTtlMillis(90_000))
                         .build());
     }
 

@@ -3,7 +3,6 @@ package io.viewstamp.management;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the {@link Manager} that lists the cluster's nodes and groups, and adds groups. */
@@ -73,6 +72,9 @@ public interface ClusterDirectory {
     /** Returns the undeleted groups that had the name of {@code group} before it. Only a lost catalog leaves any. */
     List<GroupDescriptor> getEarlierGroups(GroupDescriptor group);
 
+    /** Returns true if a group of {@code namespace} with an id below {@code groupIdLimit} is deleted. Scans all deleted groups. */
+    boolean hasDeletedGroup(String namespace, long groupIdLimit);
+
     /** Returns the descriptors that are not deleted, the catalog's included, ordered by group id. */
     List<GroupDescriptor> getDescriptors();
 
@@ -94,20 +96,8 @@ public interface ClusterDirectory {
     /** Announces that the new group {@code successorId} may replace {@code replacedId} at any time; 0 withdraws that. */
     void setReplacedGroup(long successorId, long replacedId);
 
-    /** Gossips a parameter of a group that has no descriptor yet. The manager does not interpret it. */
-    void setActivationDelayMillis(long groupId, long delayMillis);
-
-    /** Returns 0 if none was set. A node of a release up to 0.2.0 erases it when it changes the target members. */
-    long getActivationDelayMillis(long groupId);
-
     /** Deletes every group of {@code namespace} with an id below {@code sealedGroupId}, also one that becomes known later. */
     void deleteEarlierGroups(String namespace, long sealedGroupId);
-
-    /** Gossips the wait of a group's deletion, or 0 once it has ended. The manager does not interpret it. */
-    void setDeletionWaitMillis(long groupId, long waitMillis);
-
-    /** Returns the milliseconds of the waits that have not ended, by group id. */
-    Map<Long, Long> getDeletionWaits();
 
     /** Returns the undeleted groups that {@link #setReplacedGroup} has announced for {@code groupId}. */
     List<Long> getSuccessorIds(long groupId);

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.ResourceUsage;
 import io.viewstamp.protocol.ShardSetSummary;
@@ -137,6 +138,14 @@ final class MetricsExporter {
                                 .mapToDouble(replica -> (double) replica.info().getStoredBytes())
                                 .sum()),
                 createGauge(
+                        "viewstamp_lock_waits_unstated",
+                        "Groups whose primary is on this node, and that refuse leased keys until an operator states a wait.",
+                        countLockWaits(primaries, LockWaitInfo.State.UNSTATED)),
+                createGauge(
+                        "viewstamp_lock_waits_running",
+                        "Groups whose primary is on this node, and that refuse leased keys until their wait has passed.",
+                        countLockWaits(primaries, LockWaitInfo.State.RUNNING)),
+                createGauge(
                         "viewstamp_max_quota_usage_ratio",
                         "Highest used fraction of a quota, of the groups whose primary is on this node.",
                         primaries.stream()
@@ -144,6 +153,13 @@ final class MetricsExporter {
                                 .mapToDouble(info -> (double) info.getStoredBytes() / info.getQuotaBytes())
                                 .max()
                                 .orElse(0)));
+    }
+
+    private static double countLockWaits(List<NamespaceInfo> groups, LockWaitInfo.State state) {
+        return (double) groups.stream()
+                .filter(info -> info.getLifecycle() == NamespaceInfo.Lifecycle.ACTIVE
+                        && info.getLockWait().getState() == state)
+                .count();
     }
 
     private static GaugeSnapshot createRequestRateGauge(Map<String, Long> requestRates) {

@@ -1,12 +1,15 @@
 package io.viewstamp.monitoring;
 
 import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.LockWaitInfo;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,6 +47,7 @@ record Problem(boolean outage, String title, String explanation, List<String> co
             }
         }
         addBudgetProblems(problems, status.getNodesList());
+        addLockWaitProblems(problems, servingGroups);
         addGroupProblems(problems, servingGroups);
         if (status.getBalancerPaused()) {
             problems.add(new Problem(
@@ -78,6 +82,40 @@ record Problem(boolean outage, String title, String explanation, List<String> co
                                         : "At the limit all namespaces of a node refuse writes that add data. Delete keys, or add capacity."));
             }
         }
+    }
+
+    private static void addLockWaitProblems(List<Problem> problems, List<NamespaceStatus> groups) {
+        for (LockWaitInfo.State state : List.of(LockWaitInfo.State.UNSTATED, LockWaitInfo.State.RUNNING)) {
+            List<NamespaceStatus> waiting = groups.stream()
+                    .filter(group -> group.getLockWait().getState() == state)
+                    .toList();
+            if (waiting.isEmpty()) {
+                continue;
+            }
+            String knownTtl =
+                    " The longest known TTL is " + formatLongest(waiting, LockWaitInfo::getKnownTtlMillis) + ".";
+            problems.add(new Problem(
+                    false,
+                    "Leases and leased keys are refused: " + formatGroupNames(waiting),
+                    state == LockWaitInfo.State.UNSTATED
+                            ? "Locks from before a restore, a forced recovery or a deletion may still be held."
+                                    + knownTtl + " State how long their holders can still act:"
+                            : "Earlier locks expire within " + formatLongest(waiting, LockWaitInfo::getRemainingMillis)
+                                    + "." + knownTtl + " To change the wait:",
+                    waiting.stream()
+                            .limit(MAX_LISTED_NAME_COUNT)
+                            .map(group -> LockWaits.formatRemedy(group.getName()))
+                            .toList()));
+        }
+    }
+
+    private static String formatLongest(List<NamespaceStatus> groups, ToLongFunction<LockWaitInfo> millis) {
+        long longestMillis = groups.stream()
+                .map(NamespaceStatus::getLockWait)
+                .mapToLong(millis)
+                .max()
+                .orElse(0);
+        return Math.ceilDiv(longestMillis, 1000) + "s";
     }
 
     private static void addGroupProblems(List<Problem> problems, List<NamespaceStatus> groups) {

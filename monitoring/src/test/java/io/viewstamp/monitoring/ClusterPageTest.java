@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
@@ -42,6 +43,20 @@ class ClusterPageTest {
         assertThat(ClusterPage.renderPage(status, List.of(markup), markup))
                 .contains("Zone &#39;&#34;&#62;&#60;img src=x onerror=alert(1)&#62;{}")
                 .doesNotContain("<img", "'\"");
+    }
+
+    @Test
+    void lockWaitsNameTheirRemedyAndTheKnownTtl() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder()
+                .setCatalog(createGroup("_catalog", "n1", "normal"))
+                .addNamespaces(createGroup("orders", "n1", "normal").setLockWait(LockWaits.createUnstated(400_000)))
+                .addNamespaces(createGroup("billing", "n1", "normal")
+                        .setLockWait(
+                                LockWaits.createRunning(90_000, 0).toBuilder().setRemainingMillis(41_500)));
+
+        assertThat(renderPage(status, ""))
+                .containsSubsequence(
+                        "refused: orders", "400s", "set-lock-wait orders DURATION", "refused: billing", "within 42s");
     }
 
     @Test

@@ -9,6 +9,9 @@ public final class FeatureGate {
         if (command.hasExpectedSettingsVersion()) {
             return FeatureLevel.SETTINGS_VERSIONS;
         }
+        if (command.hasSetLockWait() || command.getActivate().hasLockWait()) {
+            return FeatureLevel.STATED_LOCK_WAIT;
+        }
         if (command.getActivate().getLockDelayMillis() != 0) {
             return FeatureLevel.LOCK_HOLDS;
         }

@@ -20,6 +20,9 @@ public final class FeatureLevel {
     /** A group of this level orders the processes of an instance id by their {@code ProcessIdentity}. */
     public static final int PROCESS_IDENTITIES = 4;
 
+    /** After the replacement of a namespace, leased keys wait for as long as an operator states. */
+    public static final int STATED_LOCK_WAIT = 4;
+
     /** Of release 0.3.0, the only earlier release whose nodes can run beside this one. */
     public static final int PREVIOUS = 3;
 

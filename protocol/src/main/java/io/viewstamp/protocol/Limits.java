@@ -25,14 +25,12 @@ public final class Limits {
     public static final long MAX_SHARD_TIMEOUT_MILLIS = 24 * 60 * 60 * 1000;
 
     public static final long DEFAULT_RELEASE_TIMEOUT_MILLIS = 30_000;
-    /** The replacement of a namespace waits out the ephemeral keys of sessions with at most this TTL. */
-    public static final long MAX_LOCK_TTL_MILLIS = 300_000;
 
-    /** 24 hours: the longest delay of an activation below feature level 3, and the longest that a successor inherits. */
-    public static final long MAX_GRANT_DELAY_MILLIS = 24 * 60 * 60 * 1000;
+    /** A deletion waits for locks for at most this long. It leaves a longer wait to the next group of the name. */
+    public static final long MAX_DELETION_WAIT_MILLIS = 300_000;
 
-    /** 100 years: the longest delay of an activation from feature level 3, which still fits a deadline in nanoseconds. */
-    public static final long MAX_LOCK_DELAY_MILLIS = 36_500 * MAX_GRANT_DELAY_MILLIS;
+    /** 100 years, which still fits a deadline in nanoseconds. */
+    public static final long MAX_LOCK_WAIT_MILLIS = 36_500L * 24 * 60 * 60 * 1000;
 
     /** A client sends request number n only when n is below its lowest pending number plus this count. */
     public static final int MAX_PENDING_WRITES_PER_CLIENT = 4096;

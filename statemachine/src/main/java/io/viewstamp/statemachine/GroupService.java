@@ -6,7 +6,6 @@ import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
-import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.ToLongFunction;
@@ -115,9 +114,6 @@ public interface GroupService {
 
     /** Returns this replica's counters, which may lag. */
     NamespaceInfo getInfo();
-
-    /** Returns an upper bound of {@code successor_delay_millis} after the log entries {@code commands}, which it does not execute. */
-    long computeMaxSuccessorDelayMillis(Collection<byte[]> commands);
 
     /** Returns this replica's non-ephemeral keys from {@code fromKey} on, for forced recovery. Empty at the end. */
     List<KeyValue> exportKeys(ByteString fromKey, int maxBytes);

@@ -7,11 +7,14 @@ import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A command that changes the cluster and reports one sentence. */
@@ -23,8 +26,11 @@ abstract class AdminCommand extends ClientCommand {
         return ExitCode.SUCCESS;
     }
 
-    final int reportRoute(String message, Route route) {
-        printResult(Text.escapeControls(message + " on " + formatMembers(route)), result -> putRoute(result, route));
+    final int reportRoute(String message, Route route, Optional<LockWaitStatus> wait) {
+        printResult(Text.escapeControls(message + " on " + formatMembers(route)), result -> {
+            putRoute(result, route);
+            LockWaitReport.putWait(result, wait);
+        });
         return ExitCode.SUCCESS;
     }
 
@@ -47,13 +53,18 @@ abstract class AdminCommand extends ClientCommand {
     }
 
     final void reportTransfer(String verb, String namespaceName, BackupProgress total) {
+        reportTransfer(verb, namespaceName, total, _ -> {});
+    }
+
+    final void reportTransfer(
+            String verb, String namespaceName, BackupProgress total, Consumer<ObjectNode> extraFields) {
         printResult(
                 Text.escapeControls(verb + " namespace " + namespaceName + " as of revision " + total.revision() + ": "
                         + formatSize(total)),
-                result -> result.put("namespace", namespaceName)
+                result -> extraFields.accept(result.put("namespace", namespaceName)
                         .put("revision", total.revision())
                         .put("key_count", total.keyCount())
-                        .put("byte_count", total.byteCount()));
+                        .put("byte_count", total.byteCount())));
     }
 
     static String formatSize(BackupProgress progress) {

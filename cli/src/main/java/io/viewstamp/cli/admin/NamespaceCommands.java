@@ -4,12 +4,16 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;
+import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.Admin;
+import io.viewstamp.client.LockWait;
+import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NamespaceNames;
@@ -17,6 +21,7 @@ import io.viewstamp.protocol.RecoveryPreview;
 import io.viewstamp.protocol.Route;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +37,7 @@ import picocli.CommandLine.Parameters;
             NamespaceCommands.Delete.class,
             NamespaceCommands.Resize.class,
             NamespaceCommands.SetQuota.class,
+            NamespaceCommands.SetLockWait.class,
             NamespaceCommands.Move.class,
             NamespaceCommands.TransferPrimary.class,
             NamespaceCommands.ForceRecover.class
@@ -67,7 +73,10 @@ public final class NamespaceCommands {
                             .addAllNodes(nodes)
                             .setQuotaBytes(quotaBytes)
                             .build());
-            return reportRoute("created namespace " + name, route);
+            return reportRoute(
+                    "created namespace " + name,
+                    route,
+                    LockWaitReport.reportWait(client.getAdmin(), name, getTerminal()));
         }
     }
 
@@ -101,19 +110,29 @@ public final class NamespaceCommands {
             name = "delete",
             header = "Delete a namespace and all its data.",
             description =
-                    "Returns once its grants and ephemeral keys have expired and the name is free. The default timeout is 6m.")
+                    "Returns once its grants and ephemeral keys have expired and the name is free. A key with a TTL above 5m"
+                            + " needs --lock-wait. The default timeout is 6m.")
     static final class Delete extends NamedCommand {
         @Mixin
         Confirmation confirmation = new Confirmation();
 
+        @Mixin
+        LockWaitOption lockWait = new LockWaitOption();
+
         @Override
         protected int run(ViewstampClient client) {
             confirmation.require(getTerminal(), "This permanently deletes namespace " + name + " and all its keys.");
-            getLongTimeoutAdmin(
+            Optional<LockWaitStatus> wait = getLongTimeoutAdmin(
                             client,
-                            Duration.ofMillis(Limits.MAX_LOCK_TTL_MILLIS).plusMinutes(1))
-                    .deleteNamespace(name);
-            return reportDone("deleted namespace " + name);
+                            Duration.ofMillis(Limits.MAX_DELETION_WAIT_MILLIS).plusMinutes(1))
+                    .deleteNamespace(name, lockWait.toLockWait(confirmation.confirmed));
+            wait.ifPresent(
+                    found -> getTerminal().printDiagnostic("the next namespace of this name " + found.description()));
+            String message = "deleted namespace " + name;
+            printResult(
+                    Text.escapeControls(message),
+                    result -> LockWaitReport.putWait(result.put("message", message), wait));
+            return ExitCode.SUCCESS;
         }
     }
 
@@ -159,6 +178,38 @@ public final class NamespaceCommands {
         }
     }
 
+    @Command(
+            name = "set-lock-wait",
+            header = "State how long earlier lock holders can still act.",
+            description =
+                    "After a restore, a forced recovery or the deletion of a lost namespace, leases and leased keys"
+                            + " are refused until this wait has passed. It counts from now, and replaces a running wait.")
+    static final class SetLockWait extends AdminCommand {
+        @Parameters(index = "0", paramLabel = "NAME", description = "The namespace.")
+        String name = "";
+
+        @Parameters(
+                index = "1",
+                paramLabel = "DURATION",
+                converter = LockWaitOption.Converter.class,
+                description = "The longest TTL of any client's lock, or 0 if all earlier holders have stopped.")
+        Duration duration = Duration.ZERO;
+
+        @Option(
+                names = {"-y", "--yes"},
+                description = LockWaitOption.OVERRIDE_DESCRIPTION)
+        boolean overridesKnownTtl;
+
+        @Override
+        protected int run(ViewstampClient client) {
+            if (!client.getAdmin().setLockWait(name, new LockWait(duration, overridesKnownTtl))) {
+                return reportDone("namespace " + name + " waits for no earlier locks; nothing was changed");
+            }
+            return reportDone("namespace " + name + " accepts leases and leased keys "
+                    + (duration.isZero() ? "now" : "after " + LockWaits.formatDuration(duration.toMillis())));
+        }
+    }
+
     @Command(name = "transfer-primary", header = "Make another member the primary.")
     static final class TransferPrimary extends NamedCommand {
         @Option(names = "--to", required = true, paramLabel = "NODE", description = "A member of the namespace.")
@@ -183,6 +234,9 @@ public final class NamespaceCommands {
         @Mixin
         UncommittedEntries uncommitted = new UncommittedEntries();
 
+        @Mixin
+        LockWaitOption lockWait = new LockWaitOption();
+
         @Override
         protected int run(ViewstampClient client) {
             Admin admin = getLongTimeoutAdmin(client);
@@ -190,7 +244,10 @@ public final class NamespaceCommands {
                     + " may lose acknowledged writes, and ends all its sessions.";
             AdminRequest.Builder request = AdminRequest.newBuilder()
                     .setForceRecovery(NamespaceName.newBuilder().setNamespace(name));
-            if (NamespaceNames.isValid(name)) {
+            boolean isCatalog = !NamespaceNames.isValid(name);
+            if (!isCatalog) {
+                Optional.ofNullable(lockWait.toLockWait(confirmation.confirmed))
+                        .ifPresent(stated -> request.setLockWait(stated.toStatement()));
                 RecoveryPreview preview = UncommittedEntries.fetchPreview(admin, name);
                 if (uncommitted.isDryRun) {
                     printResult(
@@ -207,12 +264,14 @@ public final class NamespaceCommands {
             }
             Route route = admin.call(request).getRoute();
             getTerminal().printDiagnostic("acknowledged writes that only the lost replicas held are lost");
-            if (NamespaceNames.isValid(name) && isEmpty(client)) {
+            Optional<LockWaitStatus> wait =
+                    isCatalog ? Optional.empty() : LockWaitReport.reportWait(client.getAdmin(), name, getTerminal());
+            if (!isCatalog && isEmpty(client)) {
                 getTerminal()
                         .printDiagnostic("no key has survived; to use a backup, delete the namespace and restore it");
-                return reportRoute("replaced namespace " + name + " with an empty one", route);
+                return reportRoute("replaced namespace " + name + " with an empty one", route, wait);
             }
-            return reportRoute("recovered namespace " + name, route);
+            return reportRoute("recovered namespace " + name, route, wait);
         }
 
         /** The recovery has succeeded, so a failure of this read must not change the exit code. */

@@ -4,6 +4,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampClient;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +43,14 @@ public final class RestoreCommand extends TransferCommand {
             description = "With --all: leave the namespaces that exist unchanged, and restore the others.")
     boolean skipExisting;
 
+    @Mixin
+    LockWaitOption lockWait = new LockWaitOption();
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = LockWaitOption.OVERRIDE_DESCRIPTION)
+    boolean overridesKnownTtl;
+
     /** The listed namespaces that did not answer, so that each may be in use, lost or being deleted. */
     private final List<String> unavailableNamespaces = new ArrayList<>();
 
@@ -51,26 +61,29 @@ public final class RestoreCommand extends TransferCommand {
         }
         try {
             Map<String, Path> filesByNamespace = allNamespaces ? verifyAll(client) : findSingleFile();
-            restoreFiles(getLongTimeoutAdmin(client), filesByNamespace);
+            restoreFiles(client, filesByNamespace);
         } catch (IOException e) {
             throw CommandException.ofFile("read", file, e);
         }
         getTerminal().printDiagnostic("writes after the backup are lost, and sessions and grants are not restored");
-        getTerminal()
-                .printDiagnostic(
-                        "in a new cluster, or after the loss of a namespace, grants and leases wait at least 60 s,"
-                                + " and locks at least 5 minutes, while earlier ones expire");
         return ExitCode.SUCCESS;
     }
 
-    private void restoreFiles(Admin admin, Map<String, Path> filesByNamespace) throws IOException {
+    private void restoreFiles(ViewstampClient client, Map<String, Path> filesByNamespace) throws IOException {
+        Admin admin = getLongTimeoutAdmin(client);
         int restoredCount = 0;
         for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
             try {
                 BackupProgress total = admin.restoreNamespace(
-                        backup.getKey(), replicas.count, backup.getValue(), this::reportProgress);
+                        backup.getKey(),
+                        replicas.count,
+                        backup.getValue(),
+                        lockWait.toLockWait(overridesKnownTtl),
+                        this::reportProgress);
                 restoredCount++;
-                reportTransfer("restored", backup.getKey(), total);
+                Optional<LockWaitStatus> wait =
+                        LockWaitReport.reportWait(client.getAdmin(), backup.getKey(), getTerminal());
+                reportTransfer("restored", backup.getKey(), total, result -> LockWaitReport.putWait(result, wait));
             } catch (ViewstampException | IOException e) {
                 if (restoredCount == 0) {
                     throw e;

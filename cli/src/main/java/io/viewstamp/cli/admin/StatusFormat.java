@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.cli.command.Table;
 import io.viewstamp.cli.command.Text;
+import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.LockWaitInfo;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
@@ -58,6 +61,7 @@ final class StatusFormat {
                 .filter(group -> !group.getRepairBlockedBy().isEmpty())
                 .forEach(group -> sections.add(Text.escapeControls(
                         group.getName() + " cannot replace a member: " + group.getRepairBlockedBy())));
+        groups.stream().filter(NamespaceStatus::hasLockWait).forEach(group -> sections.add(formatLockWait(group)));
         for (NamespaceStatus group : groups) {
             group.getNoticesList().forEach(notice -> sections.add(Text.escapeControls(group.getName() + " " + notice)));
         }
@@ -69,6 +73,14 @@ final class StatusFormat {
         }
         describeUpgrade(status.getNodesList(), groups).ifPresent(sections::add);
         return String.join("\n\n", sections);
+    }
+
+    private static String formatLockWait(NamespaceStatus group) {
+        LockWaitInfo wait = group.getLockWait();
+        return Text.escapeControls(group.getName() + " " + LockWaits.describeWait(wait))
+                + (wait.getState() == LockWaitInfo.State.RUNNING
+                        ? "\n  remaining: " + Math.ceilDiv(wait.getRemainingMillis(), 1000) + "s"
+                        : "");
     }
 
     private static Optional<String> describeUpgrade(List<NodeStatus> allNodes, List<NamespaceStatus> groups) {
@@ -179,6 +191,11 @@ final class StatusFormat {
                 .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))
                 .put("waiting_for", emptyToNull(group.getWaitingFor()))
                 .put("remedy", emptyToNull(group.getRemedy()));
+        LockWaitReport.putWait(object, LockWaitStatus.from(group.getLockWait()));
+        if (group.getLockWait().getState() == LockWaitInfo.State.RUNNING) {
+            object.withObjectProperty("lock_wait")
+                    .put("remaining_millis", group.getLockWait().getRemainingMillis());
+        }
         group.getNoticesList().forEach(object.putArray("notices")::add);
         ArrayNode members = object.putArray("members");
         for (MemberStatus member : group.getMembersList()) {

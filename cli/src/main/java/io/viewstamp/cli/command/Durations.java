@@ -18,6 +18,14 @@ public final class Durations {
     private Durations() {}
 
     public static Duration parse(String text) {
+        return parseInRange(text, MIN, MAX);
+    }
+
+    /** The bounds are inclusive, and {@code max} is a number of days. */
+    public static Duration parseInRange(String text, Duration min, Duration max) {
+        if (min.isZero() && text.equals("0")) {
+            return Duration.ZERO;
+        }
         Matcher matcher = TERM.matcher(text.toLowerCase(Locale.ROOT));
         double totalNanos = 0;
         do {
@@ -29,8 +37,9 @@ public final class Durations {
             matcher.region(matcher.end(), matcher.regionEnd());
         } while (matcher.regionStart() < matcher.regionEnd());
         Duration duration = Duration.ofNanos(Math.round(totalNanos));
-        if (duration.compareTo(MIN) < 0 || duration.compareTo(MAX) > 0) {
-            throw new TypeConversionException("'" + text + "' is not between 1ms and " + MAX.toDays() + "d");
+        if (duration.compareTo(min) < 0 || duration.compareTo(max) > 0) {
+            throw new TypeConversionException(
+                    "'" + text + "' is not between " + min.toMillis() + "ms and " + max.toDays() + "d");
         }
         return duration;
     }

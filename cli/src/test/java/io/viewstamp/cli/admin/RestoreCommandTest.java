@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +73,7 @@ class RestoreCommandTest {
             case "listNamespaces" ->
                 List.of(Route.newBuilder().setNamespace("down").build());
             case "get" -> throw ViewstampException.of(FailureCode.UNAVAILABLE, "the group has no primary");
+            case "getLockWait" -> Optional.empty();
             case "verifyBackup" -> new BackupProgress(1, 0, 0);
             case "restoreNamespace" -> {
                 restoredNamespaces.add((String) arguments[0]);

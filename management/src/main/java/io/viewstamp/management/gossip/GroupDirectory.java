@@ -60,6 +60,12 @@ public final class GroupDirectory {
         return List.copyOf(descriptors.values());
     }
 
+    public boolean hasDeletedGroup(String namespace, long groupIdLimit) {
+        return deletedDescriptors.values().stream()
+                .anyMatch(group ->
+                        group.groupId() < groupIdLimit && group.namespace().equals(namespace));
+    }
+
     public boolean isEmpty() {
         return descriptors.isEmpty();
     }

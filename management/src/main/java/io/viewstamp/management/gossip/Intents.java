@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What operators have asked for. The last writer wins; a lost intent delays a move but endangers no data. */
@@ -20,7 +19,6 @@ public final class Intents {
     private final Map<String, NodeIntentEntry> nodeIntents = new HashMap<>();
     private final Map<Long, TargetEntry> targets = new HashMap<>();
     private final Map<Long, Long> replacedIdsBySuccessorId = new TreeMap<>();
-    private final NavigableMap<Long, Long> deletionWaitsByGroupId = new TreeMap<>();
     private final Map<String, Long> sealedGroupIdsByNamespace = new HashMap<>();
     private BalancerEntry balancer = BalancerEntry.getDefaultInstance();
 
@@ -38,9 +36,6 @@ public final class Intents {
         if (!entry.getDeletedNamespace().isEmpty()) {
             sealedGroupIdsByNamespace.merge(entry.getDeletedNamespace(), entry.getGroupId(), Math::max);
         }
-        deletionWaitsByGroupId.compute(
-                entry.getGroupId(),
-                (_, _) -> entry.getDeletionWaitMillis() == 0 ? null : entry.getDeletionWaitMillis());
         replacedIdsBySuccessorId.compute(
                 entry.getGroupId(), (_, _) -> entry.getReplacedGroupId() == 0 ? null : entry.getReplacedGroupId());
     }
@@ -128,18 +123,6 @@ public final class Intents {
                 Entry.newBuilder().setTarget(createNextEntry(successorId).setReplacedGroupId(replacedId)));
     }
 
-    public void setActivationDelayMillis(long groupId, long delayMillis) {
-        store.publishEntry(
-                Entry.newBuilder().setTarget(createNextEntry(groupId).setActivationDelayMillis(delayMillis)));
-    }
-
-    public void setDeletionWaitMillis(long groupId, long waitMillis) {
-        if (getTargetEntry(groupId).getDeletionWaitMillis() != waitMillis) {
-            store.publishEntry(
-                    Entry.newBuilder().setTarget(createNextEntry(groupId).setDeletionWaitMillis(waitMillis)));
-        }
-    }
-
     public void deleteEarlierGroups(String namespace, long sealedGroupId) {
         store.publishEntry(
                 Entry.newBuilder().setTarget(createNextEntry(sealedGroupId).setDeletedNamespace(namespace)));
@@ -150,18 +133,10 @@ public final class Intents {
         return sealedGroupId != null && groupId < sealedGroupId;
     }
 
-    public Map<Long, Long> getDeletionWaits() {
-        return new TreeMap<>(deletionWaitsByGroupId);
-    }
-
     private TargetEntry.Builder createNextEntry(long groupId) {
         return getTargetEntry(groupId).toBuilder()
                 .setGroupId(groupId)
                 .setVersion(createVersion(getTargetVersion(groupId)));
-    }
-
-    public long getActivationDelayMillis(long groupId) {
-        return getTargetEntry(groupId).getActivationDelayMillis();
     }
 
     public long getReplacedGroupId(long successorId) {

@@ -363,28 +363,13 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public void setActivationDelayMillis(long groupId, long delayMillis) {
-        intents.setActivationDelayMillis(groupId, delayMillis);
-    }
-
-    @Override
-    public long getActivationDelayMillis(long groupId) {
-        return intents.getActivationDelayMillis(groupId);
-    }
-
-    @Override
     public void deleteEarlierGroups(String namespace, long sealedGroupId) {
         intents.deleteEarlierGroups(namespace, sealedGroupId);
     }
 
     @Override
-    public void setDeletionWaitMillis(long groupId, long waitMillis) {
-        intents.setDeletionWaitMillis(groupId, waitMillis);
-    }
-
-    @Override
-    public Map<Long, Long> getDeletionWaits() {
-        return intents.getDeletionWaits();
+    public boolean hasDeletedGroup(String namespace, long groupIdLimit) {
+        return directory.hasDeletedGroup(namespace, groupIdLimit);
     }
 
     @Override

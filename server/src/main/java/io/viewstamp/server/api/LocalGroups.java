@@ -31,9 +31,6 @@ public interface LocalGroups {
      */
     void copyState(long groupId, LogExecutor executor, Consumer<@Nullable GroupService> callback);
 
-    /** Like {@link #copyState}, but builds no copy, and passes an upper bound of its {@code successor_delay_millis}. */
-    void computeMaxSuccessorDelay(long groupId, Consumer<@Nullable Long> callback);
-
     /**
      * Digests the longest suffix of the entries from {@code firstOpNumber} to {@code lastOpNumber} that the local replica
      * holds in memory. Passes null if it does not hold the last one.

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.server.api.DataPlane;
@@ -98,7 +97,6 @@ final class CallHandler {
             case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             case DESCRIBE_GROUP_ID ->
                 exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);
-            case ESTIMATE_GROUP_ID -> estimateGroup(call.getEstimateGroupId()).thenApply(reply::setGroupInfo);
             case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case CONFIRM_PROCESS_ID -> {
@@ -129,22 +127,6 @@ final class CallHandler {
                         group -> Futures.awaitCallback(done ->
                                 dataPlane.declareLost(group.getGroupId(), group.getEpoch(), request.getNode(), done)))
                 .thenApply(_ -> Empty.getDefaultInstance());
-    }
-
-    private CompletableFuture<NamespaceInfo> estimateGroup(long groupId) {
-        CompletableFuture<NamespaceInfo> reply = new CompletableFuture<>();
-        dataPlane.computeMaxSuccessorDelay(groupId, delayMillis -> {
-            if (delayMillis == null) {
-                reply.completeExceptionally(new ControlException(
-                        FailureCode.UNAVAILABLE,
-                        "node " + context.identity().name() + " has no loaded replica of group " + groupId));
-            } else {
-                reply.complete(NamespaceInfo.newBuilder()
-                        .setSuccessorDelayMillis(delayMillis)
-                        .build());
-            }
-        });
-        return reply;
     }
 
     private CompletableFuture<DigestLogReply> digestLog(DigestLog request) {

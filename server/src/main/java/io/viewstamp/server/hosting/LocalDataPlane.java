@@ -408,19 +408,6 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void computeMaxSuccessorDelay(long groupId, Consumer<@Nullable Long> callback) {
-        Consumer<@Nullable Long> respond = delayMillis -> controlLoop.execute(() -> callback.accept(delayMillis));
-        postToOwner(groupId, owner -> {
-            HostedGroup group = owner.findGroup(groupId);
-            if (group == null || !group.isRunning() || group.getState().isLoading()) {
-                respond.accept(null);
-            } else {
-                StateCopy.computeMaxSuccessorDelay(group, group.getState(), respond);
-            }
-        });
-    }
-
-    @Override
     public void digestLog(long groupId, long firstOpNumber, long lastOpNumber, Consumer<@Nullable LogDigest> callback) {
         postToOwner(groupId, owner -> {
             HostedGroup group = owner.findGroup(groupId);

@@ -5,7 +5,6 @@ import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
 import java.io.IOException;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -41,24 +40,6 @@ public final class StateCopy {
                     loop.execute(snapshot::release);
                     callback.accept(copy);
                 });
-            });
-        });
-    }
-
-    /** Needs no copy. Called on the group's loop, as is {@code callback}, with null after a failure. */
-    public static void computeMaxSuccessorDelay(
-            ReplicaRunner runner, HostedState state, Consumer<@Nullable Long> callback) {
-        runner.callReplica(replica -> {
-            GroupService service = state.getService();
-            Map<Long, byte[]> commands = replica.getUncommittedCommands();
-            service.runAfterApplied(() -> {
-                Long delayMillis = null;
-                try {
-                    delayMillis = service.computeMaxSuccessorDelayMillis(commands.values());
-                } catch (RuntimeException e) {
-                    LOG.error("Cannot read the uncommitted entries of group {}", runner.getGroupId(), e);
-                }
-                callback.accept(delayMillis);
             });
         });
     }

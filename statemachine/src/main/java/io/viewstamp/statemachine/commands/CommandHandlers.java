@@ -15,6 +15,7 @@ public final class CommandHandlers {
             new ElectionCommands(),
             new ShardCommands(),
             new SettingsCommands(),
+            new LockWaitCommands(),
             new LifecycleCommands(),
             new UnknownCommands()));
 

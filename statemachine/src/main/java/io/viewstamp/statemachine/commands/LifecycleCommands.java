@@ -10,6 +10,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
@@ -17,7 +18,6 @@ import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.namespace.GrantDelay;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.EnumSet;
 import java.util.Set;
@@ -42,12 +42,13 @@ final class LifecycleCommands implements CommandHandler {
                         "grant_delay_millis",
                         command.getActivate().getGrantDelayMillis(),
                         0,
-                        Limits.MAX_LOCK_DELAY_MILLIS);
+                        Limits.MAX_LOCK_WAIT_MILLIS);
                 checkBounds(
                         "lock_delay_millis",
                         command.getActivate().getLockDelayMillis(),
                         0,
-                        Limits.MAX_LOCK_DELAY_MILLIS);
+                        Limits.MAX_LOCK_WAIT_MILLIS);
+                validateLockWait(command.getActivate().getLockWait());
                 checkBounds("quota_bytes", command.getActivate().getQuotaBytes(), 0, Long.MAX_VALUE);
             }
             case SEAL -> {}
@@ -105,6 +106,11 @@ final class LifecycleCommands implements CommandHandler {
         return !command.hasImportKeys();
     }
 
+    private static void validateLockWait(LockWaitInfo wait) {
+        checkBounds("state", wait.getStateValue(), 0, LockWaitInfo.State.RUNNING_VALUE);
+        checkBounds("wait_millis", wait.getWaitMillis(), 0, Limits.MAX_LOCK_WAIT_MILLIS);
+    }
+
     private static void validateImportedKey(KeyValue keyValue) {
         validateKeyAndValue(keyValue.getKey().size(), keyValue.getValue());
         checkBounds("mod_revision", keyValue.getModRevision(), 0, MAX_START_REVISION);
@@ -142,7 +148,7 @@ final class LifecycleCommands implements CommandHandler {
         advanceRevisionTo(state, request.getStartRevision());
         // After a restore the start revision is large, so the ids of the former group's sessions are not reused.
         state.sessions.nextSessionId = state.keys.getRevision();
-        GrantDelay.addHolds(state, opNumber, request);
+        state.lockWait.activate(opNumber, request);
     }
 
     private static void advanceRevisionTo(NamespaceState state, long minRevision) {

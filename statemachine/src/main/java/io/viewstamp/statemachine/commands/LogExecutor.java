@@ -16,7 +16,6 @@ import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.namespace.GrantDelay;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.work.WorkBudget;
@@ -63,9 +62,13 @@ public final class LogExecutor {
         }
         if (entry.hasFeatureLevel()) {
             if (!state.hasFeatureLevel(FeatureLevel.LOCK_HOLDS) && entry.getFeatureLevel() >= FeatureLevel.LOCK_HOLDS) {
-                GrantDelay.recordEarlierLocks(state);
+                state.lockDelays.recordEarlierLocks();
             }
+            boolean hadLockWait = state.hasFeatureLevel(FeatureLevel.STATED_LOCK_WAIT);
             state.raiseFeatureLevel(entry.getFeatureLevel());
+            if (!hadLockWait) {
+                state.lockWait.adoptInferredWait();
+            }
             commitRevision();
         } else if (state.isActive()) {
             applyInternalEntry(opNumber, entry);
@@ -161,6 +164,7 @@ public final class LogExecutor {
             case MARK_LATE_SESSIONS -> state.sessions.markLate(entry.getMarkLateSessions());
             case SERVING_CLOCK_MILLIS -> state.sessions.servingClockMillis = entry.getServingClockMillis();
             case END_HOLD_ID -> {
+                state.lockWait.onHoldEnded(entry.getEndHoldId());
                 if (state.elections.endHold(entry.getEndHoldId())) {
                     state.shardSets.onGrantsResumed();
                 }

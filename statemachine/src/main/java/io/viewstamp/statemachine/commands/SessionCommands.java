@@ -8,7 +8,6 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.keys.DeletionGuard;
-import io.viewstamp.statemachine.namespace.GrantDelay;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import java.util.EnumSet;
@@ -47,7 +46,7 @@ final class SessionCommands implements CommandHandler {
             case OPEN_SESSION -> {
                 if (command.getOpenSession().getSessionId() != 0) {
                     // The holder of this id in the previous group could renew the new session.
-                    GrantDelay.checkElapsed(state);
+                    state.lockWait.checkEnded();
                 }
                 Session session = state.shardSets.incarnations.executeWithNextNumber(
                         execution.getOpNumber(),

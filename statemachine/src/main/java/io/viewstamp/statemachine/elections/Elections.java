@@ -73,6 +73,10 @@ public final class Elections {
         return electionsByName.size();
     }
 
+    public @Nullable Hold findHold(long id) {
+        return holds.get(id);
+    }
+
     /** Returns the hold with the lowest id that is at least {@code minId}. */
     public @Nullable Hold findHoldFrom(long minId) {
         Map.Entry<Long, Hold> entry = holds.ceilingEntry(minId);

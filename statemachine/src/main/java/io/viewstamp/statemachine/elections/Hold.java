@@ -4,8 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** A period in which elections stay without a leader, because a former leader may not know that its grant ended. */
+/**
+ * A period in which elections stay without a leader, because a former leader may not know that its grant ended. The hold
+ * of a running lock wait has no elections.
+ */
 public final class Hold {
+    /** Of the hold with which an activation delays locks. The id of any other hold is an op-number. */
+    public static final long LOCK_HOLD_ID = 0;
+
     public final long id;
     public final long durationMillis;
 
@@ -32,5 +38,11 @@ public final class Hold {
             startNanos = nowNanos;
         }
         return nowNanos - startNanos >= TimeUnit.MILLISECONDS.toNanos(durationMillis);
+    }
+
+    /** Returns the whole duration while this replica's timer has not started. */
+    public long getRemainingMillis(long nowNanos) {
+        return Math.max(
+                0, durationMillis - (isTimerStarted ? TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) : 0));
     }
 }

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.statemachine.RequestException;
-import io.viewstamp.statemachine.legacy.LockKeys;
 import io.viewstamp.statemachine.work.WorkBudget;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ public final class KeyStore {
     public final DeletionSummary deletions = new DeletionSummary();
     public final QueueIndex queues = new QueueIndex(tree);
     public final RecordSizes sizes = new RecordSizes();
-    public final LockKeys lockKeys = new LockKeys();
     final HistoryIndex historyIndex = new HistoryIndex(history);
 
     /** Reads the current keys with their pending changes. {@link KeyReader#freeze} must not be called on it. */
@@ -215,7 +213,6 @@ public final class KeyStore {
             if (sessionId != 0) {
                 ephemeralKeyCount--;
                 queues.removeEphemeralRecord(removed);
-                lockKeys.removeEphemeralRecord(removed);
                 TreeSet<ByteString> keys = sessionKeys.get(sessionId);
                 keys.remove(Records.getKey(removed));
                 if (keys.isEmpty()) {
@@ -231,7 +228,6 @@ public final class KeyStore {
             if (sessionId != 0) {
                 ephemeralKeyCount++;
                 queues.addEphemeralRecord(added);
-                lockKeys.addEphemeralRecord(added);
                 sessionKeys
                         .computeIfAbsent(sessionId, _ -> new TreeSet<>(ByteString.unsignedLexicographicalComparator()))
                         .add(Records.getKey(added));

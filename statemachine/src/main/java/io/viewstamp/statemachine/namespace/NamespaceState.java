@@ -10,13 +10,14 @@ import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.clients.ClientTable;
 import io.viewstamp.statemachine.elections.Elections;
+import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.KeyStore;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.legacy.Acquisitions;
 import io.viewstamp.statemachine.legacy.HeapDiscount;
 import io.viewstamp.statemachine.legacy.LevelOneShardSet;
-import io.viewstamp.statemachine.legacy.LockKeys;
+import io.viewstamp.statemachine.legacy.LockDelays;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
 import io.viewstamp.statemachine.shards.ShardSets;
@@ -33,6 +34,8 @@ public final class NamespaceState implements FeatureLevelSource {
     public final Elections elections = new Elections(effects.grants, replayCost);
     public final ShardSets shardSets = new ShardSets(this, effects.grants, elections, LevelOneShardSet::new);
     public final ClientTable clients = new ClientTable();
+    public final LockDelays lockDelays = new LockDelays(this, keys, sessions, elections);
+    public final LockWait lockWait = new LockWait(this);
     public final HeapDiscount heapDiscount = new HeapDiscount(this, this::estimateHeapDiscount);
     public NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     public Settings settings = Settings.getDefaultInstance();
@@ -81,7 +84,7 @@ public final class NamespaceState implements FeatureLevelSource {
     }
 
     public NamespaceInfo getInfo() {
-        return NamespaceInfo.newBuilder()
+        NamespaceInfo.Builder info = NamespaceInfo.newBuilder()
                 .setLifecycle(lifecycle)
                 // The next group of the namespace starts its revisions, and with them its incarnations, above a sealed
                 // one's.
@@ -95,17 +98,22 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setSettingsVersion(settingsVersion)
                 .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
-                .setLongestGrantTtlMillis(
-                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? GrantDelay.computeAfterSeal(this) : 0)
-                .setSuccessorDelayMillis(GrantDelay.computeWithoutSeal(this))
-                .setLockDelayElapsed(lifecycle == NamespaceInfo.Lifecycle.SEALED
-                        && hasFeatureLevel(FeatureLevel.LOCK_HOLDS)
-                        && GrantDelay.hasElapsed(this))
-                .setPendingLockDelayMillis(
-                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? 0 : GrantDelay.getPendingMillis(this))
                 .addAllShardSets(shardSets.getNames())
-                .setShardTotals(shardSets.computeTotals())
-                .build();
+                .setShardTotals(shardSets.computeTotals());
+        HolderReport.addFields(this, info);
+        return info.build();
+    }
+
+    /** As {@link #getInfo()}, with the fields that are not replicated. */
+    public NamespaceInfo getInfo(long nowNanos) {
+        NamespaceInfo info = getInfo();
+        Hold hold = lockWait.findHold();
+        return hold == null
+                ? info
+                : info.toBuilder()
+                        .setLockWait(
+                                info.getLockWait().toBuilder().setRemainingMillis(hold.getRemainingMillis(nowNanos)))
+                        .build();
     }
 
     public void raiseFeatureLevel(int level) {
@@ -139,16 +147,12 @@ public final class NamespaceState implements FeatureLevelSource {
         if (sessionId == 0) {
             return;
         }
-        boolean isLock = hasFeatureLevel(FeatureLevel.LOCK_HOLDS)
-                && LockKeys.isAcquisition(key, value, sessionId, isConditional);
-        if (isLock) {
+        if (hasFeatureLevel(FeatureLevel.STATED_LOCK_WAIT)) {
             // As behind a holder, a candidate whose lease has expired waits before it learns of that.
-            GrantDelay.checkLockDelayElapsed(this);
-        }
-        Session session = sessions.getSession(sessionId, 0);
-        GrantDelay.checkElapsed(this);
-        if (isLock) {
-            sessions.maxLockTtlMillis = Math.max(sessions.maxLockTtlMillis, session.ttlMillis);
+            lockWait.checkEnded();
+            sessions.getSession(sessionId, 0);
+        } else {
+            lockDelays.checkEphemeralPut(key, value, sessionId, isConditional);
         }
     }
 

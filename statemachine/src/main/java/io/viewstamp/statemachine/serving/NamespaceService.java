@@ -20,13 +20,13 @@ import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.commands.LogExecutor;
 import io.viewstamp.statemachine.cost.WriteBacklog;
+import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.KeyDifferences;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.KeyTree;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.log.ApplyQueue;
-import io.viewstamp.statemachine.namespace.GrantDelay;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.snapshot.NamespaceSnapshot;
 import io.viewstamp.statemachine.snapshot.SnapshotMeter;
@@ -34,7 +34,6 @@ import io.viewstamp.statemachine.work.WorkBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.LongPredicate;
@@ -144,7 +143,12 @@ public final class NamespaceService implements GroupService {
         pins.removePinsBefore(state.keys.getCompactRevision());
         state.shardSets.timers.setDeadlines(context);
         if (state.effects.grants.addedHold != null) {
-            GrantDelay.startTimers(state, state.effects.grants.addedHold, context.getNanoTime());
+            state.effects.grants.addedHold.pollTimer(context.getNanoTime());
+            // An activation can add this hold before the other.
+            Hold lockHold = state.lockWait.findHold();
+            if (lockHold != null) {
+                lockHold.pollTimer(context.getNanoTime());
+            }
         }
         return !state.isSuspended();
     }
@@ -294,12 +298,7 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public NamespaceInfo getInfo() {
-        return state.getInfo();
-    }
-
-    @Override
-    public long computeMaxSuccessorDelayMillis(Collection<byte[]> commands) {
-        return GrantDelay.computeUpperBound(state, commands);
+        return state.getInfo(context.getNanoTime());
     }
 
     @Override

@@ -265,7 +265,9 @@ final class Reads {
     private Response.Builder readInOneStep(Request request, Response.Builder response) {
         long revision = state.keys.getRevision();
         return switch (request.getBodyCase()) {
-            case GET_NAMESPACE_INFO -> response.setGetNamespaceInfo(state.getInfo());
+            case GET_NAMESPACE_INFO ->
+                response.setGetNamespaceInfo(state.getInfo(context.getNanoTime()).toBuilder()
+                        .setGroupId(context.getRoute().getGroupId()));
             case GET_LEADER ->
                 response.setLeader(
                         state.elections.getLeaderInfo(request.getGetLeader().getElection(), revision));

@@ -26,6 +26,7 @@ public final class SessionTable {
 
     private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>();
 
+    private final Long2ObjectOpenHashMap<Session> longSessions = new Long2ObjectOpenHashMap<>(0);
     private final TreeMap<Long, Integer> sessionCountsByTtl = new TreeMap<>();
 
     private int idleSessionCount;
@@ -34,10 +35,10 @@ public final class SessionTable {
     /** From feature level 4: an upper bound of the last revision at which a put made an ephemeral key persistent, or 0. */
     public long lastDetachmentRevision;
 
-    /** From feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
+    /** Maintained at feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
     public long maxLockTtlMillis;
 
-    /** The open sessions that {@code GrantDelay.recordEarlierLocks} has found. */
+    /** The open sessions that {@code LockDelays.recordEarlierLocks} has found. */
     public final LongSet earlierLockSessionIds = new LongOpenHashSet(0);
 
     /** A lower bound of the total time for which primaries have served. */
@@ -102,23 +103,26 @@ public final class SessionTable {
             throw new IllegalStateException("session_id=" + added.id + " is added twice");
         }
         orderedSessions.addLast(added);
+        if (added.ttlMillis > Limits.MAX_DELETION_WAIT_MILLIS) {
+            longSessions.put(added.id, added);
+        }
         sessionCountsByTtl.merge(added.ttlMillis, 1, Integer::sum);
     }
 
-    /** Returns true if a TTL exceeds {@link Limits#MAX_LOCK_TTL_MILLIS}. */
-    public boolean hasLongSessions() {
-        return sessionCountsByTtl.higherKey(Limits.MAX_LOCK_TTL_MILLIS) != null;
+    /** Returns the sessions whose TTL exceeds {@link Limits#MAX_DELETION_WAIT_MILLIS}. */
+    public Collection<Session> getLongSessions() {
+        return longSessions.values();
     }
 
-    /** Returns the longest TTL that is at most {@code maxTtlMillis}, or 0. */
-    public long getLongestTtlMillis(long maxTtlMillis) {
-        Long ttlMillis = sessionCountsByTtl.floorKey(maxTtlMillis);
-        return ttlMillis == null ? 0 : ttlMillis;
+    /** Returns 0 without sessions. */
+    public long getLongestTtlMillis() {
+        return sessionCountsByTtl.isEmpty() ? 0 : sessionCountsByTtl.lastKey();
     }
 
     public void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
+        longSessions.remove(session.id);
         earlierLockSessionIds.remove(session.id);
         orderedSessions.markEnded(session);
         sessionCountsByTtl.computeIfPresent(session.ttlMillis, (_, count) -> count == 1 ? null : count - 1);

@@ -8,6 +8,7 @@ import com.google.protobuf.WireFormat;
 import io.viewstamp.collections.LongDeque;
 import io.viewstamp.collections.PackedDeque;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.statemachine.format.SnapshotHeader;
@@ -64,6 +65,10 @@ public final class NamespaceSnapshot implements Snapshot {
                 .andThen(state.elections.captureState())
                 .andThen(state.shardSets.captureState());
         state.clients.captureState(builder);
+        LockWaitInfo lockWait = state.lockWait.captureState();
+        if (lockWait != null) {
+            builder.setLockWait(lockWait);
+        }
         header = builder.build();
         featureLevel = state.featureLevel;
         keys = state.keys;
@@ -204,6 +209,7 @@ public final class NamespaceSnapshot implements Snapshot {
             state.elections.restoreState(header, state.sessions);
             state.shardSets.restoreState(header, state.sessions);
             state.clients.restoreState(header);
+            state.lockWait.restoreState(header.getLockWait());
         } catch (RuntimeException e) {
             // An unchecked exception would fail the storage of the whole node that receives this snapshot.
             throw new IOException("the snapshot's sessions, elections and holds contradict each other: " + e, e);

@@ -24,20 +24,13 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.ListSessionsRequest;
-import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestGroup;
-import io.viewstamp.statemachine.codec.LogEntries;
-import io.viewstamp.statemachine.format.LogEntry;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LifecycleTest {
@@ -78,8 +71,9 @@ class LifecycleTest {
     }
 
     @Test
-    void lockHoldAndLongestLockTtlSurviveASnapshot() throws IOException {
+    void lockHoldOfFeatureLevelThreeSurvivesASnapshot() throws IOException {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 3;
         Command.Builder activation = activate(1, 1000, 0);
         activation.getActivateBuilder().setLockDelayMillis(3000);
         group.execute(activation);
@@ -103,145 +97,6 @@ class LifecycleTest {
         group.changeView(true, 0);
         assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
                 .isEqualTo(400_000);
-    }
-
-    @Test
-    void upperBoundOfTheSuccessorDelayCountsOnlyPossibleLocks() {
-        TestGroup group = TestGroup.createActive();
-        long sessionId = group.openSession(400_000);
-        Command.Builder dataPut = putEphemeral("data", "value", sessionId);
-        Command.Builder keepSession = put("data", "value");
-        keepSession.getPutBuilder().setKeepSession(true);
-        Command.Builder open = Command.newBuilder();
-        open.getOpenSessionBuilder().setSessionId(77).setTtlMillis(500_000);
-
-        assertThat(computeMaxDelayMillis(group, put("k", "v"), dataPut, open)).isEqualTo(60_000);
-        assertThat(computeMaxDelayMillis(group, putEphemeral("/locks/a", "", sessionId)))
-                .isEqualTo(400_000);
-        assertThat(computeMaxDelayMillis(group, executeAll(executeAll(dataPut))))
-                .isEqualTo(400_000);
-        assertThat(computeMaxDelayMillis(group, keepSession)).isEqualTo(400_000);
-        assertThat(computeMaxDelayMillis(group, open, putEphemeral("/locks/a", "", 77)))
-                .isEqualTo(500_000);
-        assertThat(computeMaxDelayMillis(group, activate(1, 600_000, 0))).isEqualTo(600_000);
-        open.getOpenSessionBuilder().setTtlMillis(200_000);
-        assertThat(computeMaxDelayMillis(group, open)).isEqualTo(200_000);
-    }
-
-    private static long computeMaxDelayMillis(TestGroup group, Command.Builder... commands) {
-        return group.backup.computeMaxSuccessorDelayMillis(Stream.of(commands)
-                .map(command -> LogEntries.encode(LogEntry.newBuilder()
-                        .setWrite(Write.newBuilder().setCommand(command))
-                        .build()))
-                .toList());
-    }
-
-    @Test
-    void lockWithATtlAboveOneDayCountsInFullFromFeatureLevelThree() {
-        for (int featureLevel = 2; featureLevel <= 3; featureLevel++) {
-            TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-            group.supportedFeatureLevel = featureLevel;
-            group.execute(activate(1, 0, 0));
-            group.execute(putEphemeral("/locks/truck", "", group.openSession(TimeUnit.DAYS.toMillis(2))));
-
-            NamespaceInfo info = group.execute(seal()).getNamespaceInfo();
-
-            long expectedMillis = TimeUnit.DAYS.toMillis(featureLevel == 3 ? 2 : 1);
-            assertThat(info.getLongestGrantTtlMillis()).isEqualTo(expectedMillis);
-            assertThat(info.getSuccessorDelayMillis()).isEqualTo(expectedMillis);
-        }
-    }
-
-    @Test
-    @ExpectedFailure("Below feature level 3, a replacement waits at most 24 hours for a lock")
-    void lockWithATtlAboveOneDayCountsInFullAtFeatureLevelTwo() {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = 2;
-        long ttlMillis = TimeUnit.DAYS.toMillis(2);
-        group.execute(activate(1, 0, 0));
-        group.execute(putEphemeral("/locks/truck", "", group.openSession(ttlMillis)));
-
-        assertThat(group.execute(seal()).getNamespaceInfo().getSuccessorDelayMillis())
-                .isEqualTo(ttlMillis);
-    }
-
-    @Test
-    @ExpectedFailure("A second replacement shortens a wait for locks to 24 hours")
-    void lockDelayAboveOneDayCountsInFullForTheNextSuccessor() {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        long delayMillis = TimeUnit.DAYS.toMillis(2);
-        group.execute(activate(1, delayMillis, 0));
-
-        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
-                .isEqualTo(delayMillis);
-    }
-
-    @Test
-    @ExpectedFailure("Locks do not wait if only nodes of earlier releases activate a group of feature level 1")
-    void groupOfFeatureLevelOneRefusesLocksDuringItsGrantDelay() {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = 1;
-        group.execute(activate(1, 60_000, 0));
-
-        assertThat(group.getFailureCode(putEphemeral("/locks/truck", "", group.openSession(10_000))))
-                .isEqualTo(FailureCode.FAILED_PRECONDITION);
-    }
-
-    @Test
-    void lockFromBeforeFeatureLevelThreeCountsWithItsTtl() {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = 2;
-        group.execute(activate(1, 0, 0));
-        group.execute(putEphemeral("truck", "", group.openSession(600_000)));
-        group.execute(putEphemeral("event", "data", group.openSession(3_600_000)));
-
-        group.supportedFeatureLevel = 3;
-
-        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
-                .isEqualTo(600_000);
-    }
-
-    @Test
-    void npmElectionFromBeforeFeatureLevelThreeCountsWithItsTtl() {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = 2;
-        group.execute(activate(1, 0, 0));
-        // The key has the decimal id, which equals the hexadecimal one below 10.
-        for (int index = 0; index < 10; index++) {
-            group.openSession(10_000);
-        }
-        long sessionId = group.openSession(900_000);
-        group.execute(putEphemeral("election/dispatch/" + sessionId, "leader", sessionId));
-        group.execute(putEphemeral("event/" + sessionId, "data", group.openSession(3_600_000)));
-
-        group.supportedFeatureLevel = 3;
-
-        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
-                .isEqualTo(900_000);
-    }
-
-    @Test
-    void emptyKeyFromBeforeFeatureLevelThreeCountsOnlyUntilItsSessionEnds() throws IOException {
-        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = 2;
-        group.execute(activate(1, 0, 0));
-        Request.Builder getInfo = Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance());
-        long sessionId = group.openSession(43_200_000);
-        group.execute(putEphemeral("marker", "", sessionId));
-        group.supportedFeatureLevel = 3;
-        group.runTicks(5000, group::runUntilIdle);
-        group.execute(putEphemeral("event", "data", group.openSession(3_600_000)));
-        group.restoreBackup();
-        group.swapPrimary();
-        assertThat(group.call(getInfo).getGetNamespaceInfo().getSuccessorDelayMillis())
-                .isEqualTo(43_200_000);
-
-        group.execute(revokeSession(sessionId));
-
-        assertThat(group.call(getInfo).getGetNamespaceInfo().getSuccessorDelayMillis())
-                .isEqualTo(300_000);
-        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
-                .isEqualTo(60_000);
     }
 
     @Test

@@ -10,7 +10,8 @@ public enum OptionalPhase {
     SLOW_DEVICES(5),
     BUFFER_SHORTAGES(3),
     SLOW_LOG_TRANSFER(2),
-    EXCESS_LOSS(20);
+    EXCESS_LOSS(20),
+    REPLACEMENTS(5);
 
     final int seedPercent;
 

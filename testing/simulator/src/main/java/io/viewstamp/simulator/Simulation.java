@@ -13,6 +13,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
 import io.viewstamp.simulator.workload.BulkWatcher;
 import io.viewstamp.simulator.workload.ProbeClient;
+import io.viewstamp.simulator.workload.ReplacementWorkload;
 import io.viewstamp.simulator.workload.Workload;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
@@ -152,6 +153,10 @@ public final class Simulation {
         }
         if (drawPhase(OptionalPhase.SLOW_LOG_TRANSFER)) {
             checkViewChangeWithSlowLogTransfer();
+        }
+        if (drawPhase(OptionalPhase.REPLACEMENTS) && forcedPhase != OptionalPhase.EXCESS_LOSS) {
+            checkLocksAcrossReplacements();
+            return;
         }
         checkProgressUnderLastingFaults();
         if (drawPhase(OptionalPhase.EXCESS_LOSS)) {
@@ -345,6 +350,15 @@ public final class Simulation {
             awaitProgress("return of a lost node", workload::listMissingRecovery);
             cluster.getMonitor().forbidExits();
         }
+    }
+
+    /** Ends the run, because its losses also destroy the namespaces of the history. */
+    private void checkLocksAcrossReplacements() {
+        workload.startFinalReads();
+        awaitProgress("final reads", workload::listMissingReads);
+        checkHistory();
+        scheduler.printTrace("PHASE replacements");
+        new ReplacementWorkload(cluster, faults, random.split()).run();
     }
 
     /** With f+1 disks of a group wiped, no read of it may succeed unless a reconfiguration had already saved it. */

@@ -59,6 +59,7 @@ class SimulationTest {
         "SLOW_DEVICES, check.slow_devices, 10",
         "BUFFER_SHORTAGES, check.bulk_watch_event, 10",
         "SLOW_LOG_TRANSFER, check.slow_log_transfer, 4",
+        "REPLACEMENTS, check.lock_across_replacement, 8",
         "EXCESS_LOSS, check.refusal_after_excess_loss, 4"
     })
     void passesEachOptionalPhase(String phase, String counter, String runCount) throws IOException {

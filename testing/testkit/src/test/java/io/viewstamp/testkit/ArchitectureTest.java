@@ -11,8 +11,6 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.viewstamp.client.ClientBuilder;
-import io.viewstamp.statemachine.keys.KeyStore;
-import io.viewstamp.statemachine.legacy.LockKeys;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -103,7 +101,6 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(equivalentTo(ClientBuilder.class), alwaysTrue())
-                .ignoreDependency(equivalentTo(KeyStore.class), equivalentTo(LockKeys.class))
                 .check(CLASSES);
     }
 }

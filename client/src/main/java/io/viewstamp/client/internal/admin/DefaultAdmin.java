@@ -6,9 +6,13 @@ import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.Blocking;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.LockWait;
+import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.OutcomeUnknownException;
 import io.viewstamp.client.Page;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.core.routing.AdminCall;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
@@ -24,22 +28,32 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.ExportReplicaRequest;
 import io.viewstamp.protocol.ExportedPage;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.LockWaits;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SetLockWaitRequest;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.protocol.StatusRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends administrative requests, and composes backup and restore from them. Immutable. */
 public final class DefaultAdmin implements Admin {
@@ -99,9 +113,80 @@ public final class DefaultAdmin implements Admin {
     }
 
     @Override
+    public Optional<LockWaitStatus> deleteNamespace(String name, @Nullable LockWait lockWait) {
+        AdminResponse response = call(createRequest(lockWait)
+                .setDeleteNamespace(NamespaceName.newBuilder().setNamespace(name)));
+        return LockWaitStatus.from(response.getLockWait());
+    }
+
+    @Override
+    public Route forceRecovery(String name, @Nullable LockWait lockWait) {
+        return call(createRequest(lockWait)
+                        .setForceRecovery(NamespaceName.newBuilder().setNamespace(name)))
+                .getRoute();
+    }
+
+    private static AdminRequest.Builder createRequest(@Nullable LockWait lockWait) {
+        return lockWait == null
+                ? AdminRequest.newBuilder()
+                : AdminRequest.newBuilder().setLockWait(lockWait.toStatement());
+    }
+
+    @Override
+    public AdminResponse call(AdminRequest.Builder request) {
+        if (request.hasLockWait()) {
+            requireLockWaitSupport();
+        }
+        return Admin.super.call(request);
+    }
+
+    /** Checks the feature levels here, because a node of release 0.3.0 would ignore a stated wait. */
+    private void requireLockWaitSupport() {
+        List<String> outdatedNodes = getLocalStatus().getNodesList().stream()
+                .filter(node ->
+                        !node.getState().equals("removed") && node.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT)
+                .map(NodeStatus::getName)
+                .toList();
+        if (!outdatedNodes.isEmpty()) {
+            throw ViewstampException.of(
+                    FailureCode.FAILED_PRECONDITION,
+                    "a lock wait is refused while the nodes " + outdatedNodes + " have a feature_level below "
+                            + FeatureLevel.STATED_LOCK_WAIT + "; upgrade or remove them");
+        }
+    }
+
+    @Override
+    public Optional<LockWaitStatus> getLockWait(String name) {
+        return LockWaitStatus.from(getNamespace(name).getInfo().getLockWait());
+    }
+
+    @Override
+    public boolean setLockWait(String name, LockWait lockWait) {
+        Namespace namespace = getNamespace(name);
+        NamespaceInfo info = namespace.getInfo();
+        if (info.getLifecycle() == NamespaceInfo.Lifecycle.ACTIVE
+                && info.getFeatureLevel() >= FeatureLevel.STATED_LOCK_WAIT
+                && !info.hasLockWait()) {
+            return false;
+        }
+        Command command = Command.newBuilder()
+                .setSetLockWait(SetLockWaitRequest.newBuilder()
+                        .setStatement(lockWait.toStatement())
+                        .setGroupId(info.getLockWait().getGroupId())
+                        .setVersion(info.getLockWait().getVersion()))
+                .build();
+        Blocking.call(() -> namespace.getRaw().execute(command));
+        return true;
+    }
+
+    private Namespace getNamespace(String name) {
+        return client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+    }
+
+    @Override
     public BackupProgress backupNamespace(String name, OutputStream output, Consumer<BackupProgress> progress)
             throws IOException {
-        Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        Namespace namespace = getNamespace(name);
         BackupSource source = describeSource(namespace);
         Page page = namespace.getRange(KeyRange.all(), BACKUP_PAGE_KEY_COUNT);
         Namespace snapshot = namespace.atRevision(page.revision());
@@ -122,11 +207,12 @@ public final class DefaultAdmin implements Admin {
     }
 
     private BackupSource describeSource(Namespace namespace) {
-        long successorDelayMillis = namespace.getInfo().getSuccessorDelayMillis();
+        NamespaceInfo info = namespace.getInfo();
         return BackupSource.newBuilder()
                 .setClusterId(getLocalStatus().getClusterId())
                 .setNamespace(namespace.getName())
-                .setSuccessorDelayMillis(successorDelayMillis)
+                .setGroupId(info.getGroupId())
+                .setLongestTtlMillis(info.getLongestTtlMillis())
                 .build();
     }
 
@@ -156,10 +242,20 @@ public final class DefaultAdmin implements Admin {
     }
 
     @Override
-    public BackupProgress restoreNamespace(String name, int replicaCount, Path file, Consumer<BackupProgress> progress)
+    public BackupProgress restoreNamespace(
+            String name, int replicaCount, Path file, @Nullable LockWait lockWait, Consumer<BackupProgress> progress)
             throws IOException {
-        BackupProgress total = verifyBackup(file);
-
+        BackupFile.Summary verified = BackupFile.readBlocks(file, (block, blockProgress) -> {});
+        BackupProgress total = verified.total();
+        AdminRequest.Builder finishRequest = createRequest(lockWait);
+        if (lockWait != null) {
+            // Both checks are repeated after the import.
+            requireLockWaitSupport();
+            LockWaits.findConflict(lockWait.toStatement(), verified.source().getLongestTtlMillis())
+                    .ifPresent(reason -> {
+                        throw ViewstampException.of(FailureCode.FAILED_PRECONDITION, reason);
+                    });
+        }
         progress.accept(new BackupProgress(total.revision(), 0, 0));
         // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and
         // growth.
@@ -173,19 +269,20 @@ public final class DefaultAdmin implements Admin {
                         .setRestoredBytes(total.byteCount())
                         .build())
                 .getGroupId();
-        BackupFile.Summary imported;
         try {
-            imported = importKeys(name, groupId, file, total, progress);
+            BackupFile.Summary imported = importKeys(name, groupId, file, total, progress);
+            call(finishRequest.setFinishRestore(FinishRestoreRequest.newBuilder()
+                    .setNamespace(name)
+                    .setGroupId(groupId)
+                    .setBackupRevision(total.revision())
+                    .setSource(imported.source())));
         } catch (IOException | RuntimeException e) {
-            abortRestore(name, groupId, e);
+            // After an unknown outcome, the restore may still finish.
+            if (!(e instanceof OutcomeUnknownException) || !finishRequest.hasFinishRestore()) {
+                abortRestore(name, groupId, e);
+            }
             throw e;
         }
-        call(AdminRequest.newBuilder()
-                .setFinishRestore(FinishRestoreRequest.newBuilder()
-                        .setNamespace(name)
-                        .setGroupId(groupId)
-                        .setBackupRevision(total.revision())
-                        .setSource(imported.source())));
         return total;
     }
 

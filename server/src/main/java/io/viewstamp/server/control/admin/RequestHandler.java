@@ -112,6 +112,7 @@ public final class RequestHandler {
         long deadlineNanos = context.scheduler()
                 .computeDeadline(
                         timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
+        Arguments.checkLockWait(request.getLockWait().getWaitMillis());
         return switch (request.getBodyCase()) {
             case INIT -> respondDone(initializer.initialize(request.getInit(), deadlineNanos));
             case STATUS ->
@@ -138,7 +139,7 @@ public final class RequestHandler {
                         request,
                         request.getDeleteNamespace().getNamespace(),
                         deadlineNanos,
-                        bound -> respondDone(delete(bound, deadlineNanos)));
+                        bound -> delete(bound, deadlineNanos));
             case IMPORT_KEYS -> {
                 for (KeyValue keyValue : request.getImportKeys().getKeys().getKeyValuesList()) {
                     Arguments.checkRestoredRevision("mod_revision", keyValue.getModRevision());
@@ -390,7 +391,7 @@ public final class RequestHandler {
                 : catalog.callForGroup(request, deadlineNanos);
     }
 
-    private CompletableFuture<Reply> delete(AdminRequest request, long deadlineNanos) {
+    private CompletableFuture<AdminResponse> delete(AdminRequest request, long deadlineNanos) {
 
         return catalog.call(request, deadlineNanos).thenApply(reply -> {
             // The caller's next request to this node must not find the group, however slow gossip is.
@@ -398,7 +399,8 @@ public final class RequestHandler {
             if (known != null) {
                 context.directory().publishDescriptor(known.toDeleted());
             }
-            return reply;
+            AdminResponse.Builder response = AdminResponse.newBuilder().setDone(Empty.getDefaultInstance());
+            return (reply.hasLockWait() ? response.setLockWait(reply.getLockWait()) : response).build();
         });
     }
 
@@ -409,6 +411,10 @@ public final class RequestHandler {
             throw Arguments.reject("group_id must not be 0");
         }
         Arguments.checkRestoredRevision("backup_revision", finish.getBackupRevision());
+        if (finish.getSource().getLongestTtlMillis() < 0) {
+            throw Arguments.reject(
+                    "longest_ttl_millis=" + finish.getSource().getLongestTtlMillis() + " must not be negative");
+        }
         return catalog.callForGroup(request, deadlineNanos);
     }
 

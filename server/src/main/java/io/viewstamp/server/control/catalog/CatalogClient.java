@@ -190,18 +190,16 @@ public final class CatalogClient {
             });
         }
 
-        /** A catalog's primary of the previous release accepts older nodes, so this node applies the rule for it. */
+        /** A catalog's primary of the previous release would ignore a stated wait, so this node applies the rule for it. */
         private void checkNodeLevels(String primary) {
             boolean replacesGroup = request.hasDeleteNamespace()
                     || request.hasForceRecovery()
                     || request.hasFinishRestore()
                     || request.getCreateNamespace().getRestore();
             Member member = context.directory().findMember(primary);
-            if (replacesGroup && (member == null || member.featureLevel() < FeatureLevel.CURRENT)) {
-                OutdatedNodes.requireNoUnsupportedNode(
-                        context,
-                        "a deletion, restore or forced recovery",
-                        outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
+            if (replacesGroup && (member == null || member.featureLevel() < FeatureLevel.STATED_LOCK_WAIT)) {
+                OutdatedNodes.requireLockWaitSupport(
+                        context, outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
             }
         }
 

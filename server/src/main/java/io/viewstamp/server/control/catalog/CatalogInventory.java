@@ -3,7 +3,6 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
-import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
@@ -11,7 +10,9 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceInfo.Lifecycle;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
 import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
@@ -42,7 +43,6 @@ final class CatalogInventory {
     private final NamespaceLifecycle lifecycle;
     private final Consumer<String> deletionFinisher;
     private final Set<String> repliedNodes = new HashSet<>();
-    private final Set<Long> measuredGroupIds = new HashSet<>();
     private CompletableFuture<ClusterSurvey> collection = completedFuture(new ClusterSurvey());
     private boolean complete;
 
@@ -127,7 +127,6 @@ final class CatalogInventory {
     CompletableFuture<Void> finishInheritedWorkflows() {
         return collectGroups()
                 .thenCompose(survey -> {
-                    context.directory().getDeletionWaits().forEach(this::measureDeletionWait);
                     Set<Long> groupIds = new TreeSet<>(survey.getGroupIds());
                     listInheritedGroups().forEach(group -> groupIds.add(group.groupId()));
                     groupIds.removeIf(groupId -> !store.isInherited(groupId));
@@ -139,14 +138,6 @@ final class CatalogInventory {
                                 FailureCode.UNAVAILABLE, "some groups of earlier catalogs have not replied");
                     }
                 });
-    }
-
-    /** Until the wait has passed here, {@link NamespaceLifecycle} delays the grants of the name's next group. */
-    private void measureDeletionWait(long groupId, long waitMillis) {
-        GroupDescriptor group = context.directory().findDescriptor(groupId);
-        if (store.isInherited(groupId) && group != null && group.deleted() && measuredGroupIds.add(groupId)) {
-            context.scheduler().schedule(waitMillis, () -> context.directory().setDeletionWaitMillis(groupId, 0));
-        }
     }
 
     private CompletableFuture<ClusterSurvey> collectGroups() {
@@ -250,14 +241,16 @@ final class CatalogInventory {
 
     /** The descriptor proves that the group was complete and committed. The parameters of its activation are lost. */
     private CompletableFuture<CommandResult> activateGroup(GroupDescriptor group, NamespaceInfo info) {
-        return store.read(group.namespace())
+        return lifecycle
+                .awaitLockWaitSupport(new GroupClient(context, group))
+                .thenCompose(_ -> store.read(group.namespace()))
                 .thenCompose(entry -> lifecycle.writeToGroup(
                         group,
                         Command.newBuilder()
-                                .setActivate(ActivateRequest.newBuilder()
+                                .setActivate(NamespaceLifecycle.createActivation(
+                                                group.namespace(), group.groupId(), Waits.afterUnsealedGroup(0))
                                         .setStartRevision(lifecycle.computeStartRevision(
                                                 entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN))
-                                        .setGrantDelayMillis(lifecycle.getInheritedGrantDelayMillis(group.groupId()))
                                         .setQuotaBytes(
                                                 Math.max(Limits.DEFAULT_QUOTA_BYTES, 2 * info.getStoredBytes())))));
     }

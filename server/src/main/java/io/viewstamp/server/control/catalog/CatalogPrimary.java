@@ -60,6 +60,7 @@ final class CatalogPrimary {
     private final ControlContext context;
     private final Scheduler scheduler;
     private final CatalogStore store;
+    private final SuccessorWaits successorWaits;
     private final NamespaceLifecycle lifecycle;
     private final ForcedRecovery forcedRecovery;
     private final NamespaceDeletion deletion;
@@ -82,7 +83,8 @@ final class CatalogPrimary {
         this.context = context;
         this.scheduler = context.scheduler();
         this.store = new CatalogStore(context, localGroups, catalogId);
-        this.lifecycle = new NamespaceLifecycle(context, store, starter);
+        this.successorWaits = new SuccessorWaits(context, store, this::clearExpiredWait);
+        this.lifecycle = new NamespaceLifecycle(context, store, starter, successorWaits);
         this.inventory = new CatalogInventory(context, store, lifecycle, this::finishInBackground);
         this.forcedRecovery = new ForcedRecovery(context, lifecycle, starter, inventory);
         this.deletion = new NamespaceDeletion(context, store, lifecycle, inventory);
@@ -160,12 +162,7 @@ final class CatalogPrimary {
                                 request.getDeleteNamespace().getNamespace(),
                                 deadlineNanos,
                                 entry -> deletion.delete(entry, request, deadlineNanos))
-                        .thenApply(entry -> Reply.newBuilder()
-                                .setDeletedGroupId(
-                                        entry.record().hasActive()
-                                                ? 0
-                                                : entry.record().getDeletionGroupId())
-                                .build());
+                        .thenApply(CatalogPrimary::createDeletionReply);
             case FORCE_RECOVERY ->
                 runWorkflow(
                                 request.getForceRecovery().getNamespace(),
@@ -181,7 +178,7 @@ final class CatalogPrimary {
                 runWorkflow(
                                 request.getFinishRestore().getNamespace(),
                                 deadlineNanos,
-                                entry -> lifecycle.finishRestore(entry, request.getFinishRestore()))
+                                entry -> lifecycle.finishRestore(entry, request))
                         .thenApply(this::createGroupReply);
             default -> throw Arguments.reject("the catalog does not run request " + request.getBodyCase());
         };
@@ -293,6 +290,13 @@ final class CatalogPrimary {
         return Reply.newBuilder().setGroup(Descriptors.toGroupState(descriptor)).build();
     }
 
+    private static Reply createDeletionReply(Entry entry) {
+        NamespaceRecord record = entry.record();
+        Reply.Builder reply =
+                Reply.newBuilder().setDeletedGroupId(record.hasActive() ? 0 : record.getDeletionGroupId());
+        return (record.hasLockWait() ? reply.setLockWait(record.getLockWait()) : reply).build();
+    }
+
     private static Reply createDoneReply() {
         return Reply.newBuilder().setDone(Empty.getDefaultInstance()).build();
     }
@@ -304,7 +308,7 @@ final class CatalogPrimary {
         AtomicBoolean started = new AtomicBoolean();
         ControlException timeout = new ControlException(
                 FailureCode.UNAVAILABLE, "an earlier request for namespace " + namespace + " was still running");
-        // A deletion can take hours, in which the requests behind it would use up MAX_RUNNING_REQUESTS.
+        // A deletion can take minutes, in which the requests behind it would use up MAX_RUNNING_REQUESTS.
         scheduler.schedule(scheduler.getRemainingMillis(deadlineNanos), () -> {
             if (!started.get()) {
                 result.completeExceptionally(timeout);
@@ -343,6 +347,7 @@ final class CatalogPrimary {
                             restoresByGroupId.remove(entry.record().getPending().getGroupId());
                         }
                         trackRestore(updated);
+                        successorWaits.trackEntry(updated);
                         return updated;
                     });
                 });
@@ -361,6 +366,7 @@ final class CatalogPrimary {
             undescribedGroupIds.add(record.getActive().getGroupId());
         }
         trackRestore(entry);
+        successorWaits.trackEntry(entry);
         if (NamespaceLifecycle.isUnfinished(record)) {
             finishInBackground(entry.namespace());
         }
@@ -372,6 +378,10 @@ final class CatalogPrimary {
                     () -> enqueueWorkflow(namespace, deletion::finishWorkflow),
                     () -> unfinishedNames.remove(namespace));
         }
+    }
+
+    private void clearExpiredWait(String namespace) {
+        runUntilSuccess(() -> enqueueWorkflow(namespace, successorWaits::clearExpiredWait), () -> {});
     }
 
     private void trackRestore(Entry entry) {

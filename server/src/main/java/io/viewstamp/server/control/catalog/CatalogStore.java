@@ -107,6 +107,16 @@ final class CatalogStore {
         return groupId < GroupIds.getFirstNamespaceId(catalogId);
     }
 
+    /** Returns true if an earlier catalog has deleted a group of {@code namespace}. */
+    boolean hasInheritedDeletion(String namespace) {
+        return isRebuilt() && context.directory().hasDeletedGroup(namespace, GroupIds.getFirstNamespaceId(catalogId));
+    }
+
+    CompletableFuture<Integer> readFeatureLevel() {
+        return call(Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance()))
+                .thenApply(response -> response.getGetNamespaceInfo().getFeatureLevel());
+    }
+
     CompletableFuture<Entry> read(String namespace) {
         return readKey(createNamespaceKey(namespace))
                 .thenApply(found -> found.map(CatalogStore::parseEntry)

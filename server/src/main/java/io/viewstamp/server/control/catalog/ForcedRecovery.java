@@ -8,10 +8,10 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
-import io.viewstamp.protocol.NamespaceInfo.Lifecycle;
 import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.protocol.SurvivingLog;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -65,9 +65,16 @@ final class ForcedRecovery {
             long opNumber,
             NamespaceInfo info,
             long copyBytes) {
-        /** The size is an estimate, which can change without any write. */
-        Survivor clearSize() {
-            return new Survivor(node, epoch, lastNormalView, commitNumber, opNumber, info, 0);
+        /** The size is an estimate, and a lock wait has a timer. Both can change without any write. */
+        Survivor clearUnreplicatedValues() {
+            return new Survivor(
+                    node,
+                    epoch,
+                    lastNormalView,
+                    commitNumber,
+                    opNumber,
+                    info.toBuilder().clearLockWait().build(),
+                    0);
         }
     }
 
@@ -124,7 +131,7 @@ final class ForcedRecovery {
                     "namespace " + entry.namespace() + " was recovered by this request, and has been replaced since");
         }
         RequestHistory.checkBinding(entry, request, FailureCode.FAILED_PRECONDITION);
-        OutdatedNodes.requireNoUnsupportedNode(context, "a forced recovery");
+        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
         GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
         return checkNotServing(context, oldGroup)
                 .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
@@ -144,9 +151,7 @@ final class ForcedRecovery {
                     long quotaBytes = info.getQuotaBytes() > 0
                             ? info.getQuotaBytes()
                             : entry.record().getActive().getActivation().getQuotaBytes();
-                    long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
-                            ? info.getLongestGrantTtlMillis()
-                            : lifecycle.computeLostGroupDelay(entry, oldGroup.groupId(), info);
+                    Waits waits = SuccessorWaits.computeAfterLoss(entry, info).applyStatement(request);
                     return lifecycle
                             .startPendingGroup(
                                     entry,
@@ -157,13 +162,7 @@ final class ForcedRecovery {
                                     requestToken,
                                     quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
                             .thenCompose(started -> lifecycle.abortOnFailure(
-                                    started,
-                                    copySurvivor(
-                                            oldGroup,
-                                            survivor,
-                                            request.getRecoveryChoice(),
-                                            started,
-                                            grantDelayMillis)))
+                                    started, copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started)))
                             .thenCompose(filled -> {
                                 LOG.warn(
                                         "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
@@ -175,8 +174,7 @@ final class ForcedRecovery {
                                         filled,
                                         lifecycle.computeStartRevision(
                                                 filled, info.getRevision() + LOST_REVISION_MARGIN),
-                                        grantDelayMillis,
-                                        0);
+                                        waits);
                             });
                 });
     }
@@ -280,11 +278,7 @@ final class ForcedRecovery {
 
     /** Copies the keys, fences the old group, and checks that it has not advanced meanwhile. */
     private CompletableFuture<Empty> copySurvivor(
-            GroupDescriptor oldGroup,
-            Optional<Survivor> survivor,
-            RecoveryChoice choice,
-            Entry started,
-            long grantDelayMillis) {
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, RecoveryChoice choice, Entry started) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
         ExportKeys.Builder export =
@@ -294,13 +288,13 @@ final class ForcedRecovery {
         }
         return survivor.map(source -> copyKeys(source.node(), export, target))
                 .orElseGet(Futures::completeEmpty)
+                .thenCompose(_ -> lifecycle.awaitLockWaitSupport(started))
                 .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
-                // Until the fence, a returning primary can renew locks without any change of its log.
-                .thenCompose(_ -> lifecycle.awaitLevelOrLocks(started, grantDelayMillis, 0))
                 .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
                 .thenCompose(survey -> findSurvivor(context, oldGroup, survey))
                 .thenApply(latest -> {
-                    if (!latest.map(Survivor::clearSize).equals(survivor.map(Survivor::clearSize))) {
+                    if (!latest.map(Survivor::clearUnreplicatedValues)
+                            .equals(survivor.map(Survivor::clearUnreplicatedValues))) {
                         throw new ControlException(
                                 FailureCode.UNAVAILABLE,
                                 "the replicas of namespace " + oldGroup.namespace() + " changed during the copy");

@@ -106,7 +106,7 @@ public final class KeyExporter {
             return ExportedPage.newBuilder()
                     .setKeys(ImportRequest.newBuilder().addAllKeyValues(page))
                     .setRevision(info.getRevision())
-                    .setSource(BackupSource.newBuilder().setSuccessorDelayMillis(info.getSuccessorDelayMillis()))
+                    .setSource(BackupSource.newBuilder().setLongestTtlMillis(info.getLongestTtlMillis()))
                     .build();
         });
     }

@@ -9,9 +9,13 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.LockWaitInfo;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
@@ -29,8 +33,6 @@ import io.viewstamp.server.control.status.GossipExchange;
 import io.viewstamp.server.control.status.GroupHealth;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,7 +41,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The steps that delete a namespace, under the rules of {@link NamespaceLifecycle}: record the deletion, seal the group,
- * wait out its grants, and free the name.
+ * wait out its grants, and free the name. A wait for locks that is unstated, or too long to block the name, passes to
+ * the name's next group.
  */
 final class NamespaceDeletion {
     private static final Logger LOG = LoggerFactory.getLogger(NamespaceDeletion.class);
@@ -54,6 +57,14 @@ final class NamespaceDeletion {
     private final CatalogStore store;
     private final NamespaceLifecycle lifecycle;
     private final CatalogInventory inventory;
+
+    /** @param isSealed otherwise the group could not log its seal, and {@code revision} is an upper bound */
+    private record GroupEnd(long revision, Waits waits, boolean isSealed) {
+        GroupEnd combineWith(GroupEnd other) {
+            return new GroupEnd(
+                    Math.max(revision, other.revision), waits.combineWith(other.waits), isSealed && other.isSealed);
+        }
+    }
 
     NamespaceDeletion(
             ControlContext context, CatalogStore store, NamespaceLifecycle lifecycle, CatalogInventory inventory) {
@@ -93,81 +104,77 @@ final class NamespaceDeletion {
             return store.update(entry, update);
         }
         update.getActiveBuilder().setDeleting(true);
-        CompletableFuture<Empty> checked =
-                record.getActive().getDeleting() ? Futures.completeEmpty() : checkDeletable(entry, deadlineNanos);
+        CompletableFuture<Empty> checked = Futures.completeEmpty();
+        if (!record.getActive().getDeleting()) {
+            checked = checkDeletable(entry, request, deadlineNanos);
+            if (request.hasLockWait()) {
+                update.getActiveBuilder().setDeletionStatement(request.getLockWait());
+            }
+        }
         return checked.thenCompose(_ -> store.update(entry, update)).thenCompose(this::finishWorkflow);
     }
 
     /** A deletion that cannot proceed is not recorded, so it cannot take effect long after its caller's timeout. */
-    private CompletableFuture<Empty> checkDeletable(Entry entry, long deadlineNanos) {
-        OutdatedNodes.requireNoUnsupportedNode(context, "a deletion");
+    private CompletableFuture<Empty> checkDeletable(Entry entry, AdminRequest request, long deadlineNanos) {
+        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
         GroupDescriptor group = lifecycle.publishActiveGroup(entry);
-        CompletableFuture<Long> serving = new GroupClient(context, group)
-                .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
-                .thenApply(info -> {
-                    checkLockDelay(entry.namespace(), info);
-                    return info.getSuccessorDelayMillis();
-                });
+        CompletableFuture<NamespaceInfo> serving = new GroupClient(context, group)
+                .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS));
+        CompletableFuture<NamespaceInfo> servingOrLost = Futures.recover(
+                serving,
+                failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
+                        .thenApply(survey -> {
+                            inventory.checkReplaceable(group);
+                            return describeSurvivors(group, survey);
+                        }));
         return Futures.explainFailure(
-                        Futures.recover(
-                                serving,
-                                failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
-                                        .thenCompose(survey -> {
-                                            inventory.checkReplaceable(group);
-                                            return describeSurvivors(group, survey);
-                                        })
-                                        .thenApply(NamespaceInfo::getSuccessorDelayMillis)),
+                        servingOrLost,
                         FailureCode.UNAVAILABLE,
                         "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status")
-                .thenApply(delayMillis -> checkWaitLimit(entry.namespace(), delayMillis));
-    }
-
-    /** A deletion repeats a pending delay in full. An empty namespace is exempt, or a delay of years would make it undeletable. */
-    private static void checkLockDelay(String namespace, NamespaceInfo info) {
-        long delayMillis = info.getPendingLockDelayMillis();
-        if (delayMillis > Limits.MAX_LOCK_TTL_MILLIS && info.getKeyCount() > 0) {
-            throw new ControlException(
-                    FailureCode.FAILED_PRECONDITION,
-                    "namespace " + namespace + " still waits for earlier locks (lock_delay_millis=" + delayMillis
-                            + "), so a deletion would make its name unusable for "
-                            + NamespaceLifecycle.addClockDrift(Math.min(delayMillis, Limits.MAX_GRANT_DELAY_MILLIS))
-                            + " ms; repeat it after that delay, or accept the outage and first delete all keys,"
-                            + " one prefix at a time: viewstamp delete -n " + namespace + " --prefix PREFIX");
-        }
-    }
-
-    /** Nothing shortens the wait after the seal, during which the name is unusable. */
-    private static Empty checkWaitLimit(String namespace, long delayMillis) {
-        if (delayMillis > Limits.MAX_GRANT_DELAY_MILLIS) {
-            throw new ControlException(
-                    FailureCode.FAILED_PRECONDITION,
-                    "namespace " + namespace + " has a session with ttl_millis=" + delayMillis
-                            + " that may hold a lock; first end each session with a TTL above 24 hours: viewstamp session revoke ID;"
-                            + " if the namespace has lost its state, run: viewstamp namespace force-recover "
-                            + namespace);
-        }
-        return Empty.getDefaultInstance();
-    }
-
-    /** Returns the highest revision and successor delay of all replicas, and of the uncommitted entries of the best log. */
-    private CompletableFuture<NamespaceInfo> describeSurvivors(GroupDescriptor group, ClusterSurvey survey) {
-        Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
-        return SurvivingLogs.rankNodes(context.rpc(), replicas)
-                .thenCompose(nodes -> nodes.isEmpty()
-                        ? completedFuture(NamespaceInfo.getDefaultInstance())
-                        : SurvivingLogs.describeOrEstimateLog(
-                                context, nodes.getFirst(), Objects.requireNonNull(replicas.get(nodes.getFirst()))))
-                .thenApply(best -> {
-                    NamespaceInfo.Builder info = best.toBuilder();
-                    for (ReplicaState replica : replicas.values()) {
-                        info.setRevision(
-                                Math.max(info.getRevision(), replica.getInfo().getRevision()));
-                        info.setSuccessorDelayMillis(Math.max(
-                                info.getSuccessorDelayMillis(),
-                                replica.getInfo().getSuccessorDelayMillis()));
-                    }
-                    return info.build();
+                .thenCompose(info -> {
+                    checkLongKeys(entry.namespace(), request, info.getLongestKeyTtlMillis());
+                    SuccessorWaits.checkStatement(
+                            request,
+                            SuccessorWaits.computeAfterLoss(entry, info)
+                                    .lockWait()
+                                    .getKnownTtlMillis());
+                    return checkCatalogLevel();
                 });
+    }
+
+    private static void checkLongKeys(String namespace, AdminRequest request, long keyTtlMillis) {
+        if (keyTtlMillis > Limits.MAX_DELETION_WAIT_MILLIS && !request.hasLockWait()) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "namespace " + namespace + " has a leased key with a TTL of "
+                            + LockWaits.formatDuration(keyTtlMillis)
+                            + ", which may be a lock; state how long its holder can still act with --lock-wait DURATION");
+        }
+    }
+
+    /** Below this level a node of release 0.3.0 could become the catalog's primary, and ignore a wait in a record. */
+    private CompletableFuture<Empty> checkCatalogLevel() {
+        return store.readFeatureLevel().thenApply(level -> {
+            if (level < FeatureLevel.STATED_LOCK_WAIT) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "a deletion needs feature_level=" + FeatureLevel.STATED_LOCK_WAIT + ", and the catalog has "
+                                + level + " until its primary has reached all its members");
+            }
+            return Empty.getDefaultInstance();
+        });
+    }
+
+    /** Returns the highest revision and TTL in the committed states of all replicas. */
+    private static NamespaceInfo describeSurvivors(GroupDescriptor group, ClusterSurvey survey) {
+        NamespaceInfo.Builder highest = NamespaceInfo.newBuilder();
+        for (ReplicaState replica : survey.getReplicas(group.groupId()).values()) {
+            NamespaceInfo info = replica.getInfo();
+            highest.setLifecycleValue(Math.max(highest.getLifecycleValue(), info.getLifecycleValue()))
+                    .setRevision(Math.max(highest.getRevision(), info.getRevision()))
+                    .setLongestTtlMillis(Math.max(highest.getLongestTtlMillis(), info.getLongestTtlMillis()));
+        }
+        return highest.build();
     }
 
     /** Removed members may have returned behind a partition, even after a loss declaration, so the operator must decide. */
@@ -199,7 +206,7 @@ final class NamespaceDeletion {
                     if (!new GroupHealth(context, context.requireGroup(group.groupId()), survey).isLost()) {
                         throw failureFactory.apply(survey);
                     }
-                    // Only a survivor knows how long the locks last.
+                    // The revisions of the next group must exceed those of every survivor.
                     ForcedRecovery.checkSurvivorsKnown(context, context.requireGroup(group.groupId()), survey);
                     return ForcedRecovery.checkAbsentMembers(context, context.requireGroup(group.groupId()), survey)
                             .thenApply(_ -> survey);
@@ -215,7 +222,7 @@ final class NamespaceDeletion {
             }
             return active.hasSeal()
                     ? awaitGrantExpiry(current)
-                    : sealGroups(current).thenCompose(this::awaitGrantExpiry);
+                    : checkCatalogLevel().thenCompose(_ -> sealGroups(current)).thenCompose(this::awaitGrantExpiry);
         });
     }
 
@@ -224,13 +231,10 @@ final class NamespaceDeletion {
         GroupDescriptor group = lifecycle.publishActiveGroup(entry);
         List<GroupDescriptor> earlierGroups = context.directory().getEarlierGroups(group);
         return sealActiveGroup(entry, group)
-                .thenCompose(activeSeal -> Futures.runAll(earlierGroups, earlier -> sealEarlierGroup(entry, earlier))
-                        .thenCompose(earlierSeals -> {
-                            Seal inheritedSeal = Seal.newBuilder()
-                                    .setRemainingWaitMillis(lifecycle.getInheritedWaitMillis(entry.namespace()))
-                                    .build();
-                            Seal seal = earlierSeals.stream()
-                                    .reduce(combineSeals(activeSeal, inheritedSeal), NamespaceDeletion::combineSeals);
+                .thenCompose(activeEnd -> Futures.runAll(earlierGroups, earlier -> sealEarlierGroup(entry, earlier))
+                        .thenCompose(earlierEnds -> {
+                            Seal seal =
+                                    createSeal(entry, earlierEnds.stream().reduce(activeEnd, GroupEnd::combineWith));
                             LOG.info(
                                     "Sealed namespace {}; its name is free once grants expire, in {} ms",
                                     entry.namespace(),
@@ -239,26 +243,38 @@ final class NamespaceDeletion {
                             update.getActiveBuilder().setActivated(true).setSeal(seal);
                             List<Long> deletedIds = new ArrayList<>();
                             earlierGroups.forEach(earlier -> deletedIds.add(earlier.groupId()));
-                            if (activeSeal.getEstimated()) {
+                            if (!activeEnd.isSealed()) {
                                 deletedIds.add(group.groupId());
                             }
-                            return publishWait(
-                                            group.groupId(), deletedIds.isEmpty() ? 0 : seal.getRemainingWaitMillis())
-                                    .thenCompose(_ -> store.update(entry, update, deletedIds));
+                            return store.update(entry, update, deletedIds);
                         }));
     }
 
-    /** The replicas of a deleted group cannot tell a rebuilt catalog how long its locks last, so gossip must. */
-    private CompletableFuture<?> publishWait(long groupId, long waitMillis) {
-        if (waitMillis == 0) {
-            return Futures.completeEmpty();
+    private Seal createSeal(Entry entry, GroupEnd end) {
+        ActiveGroup active = entry.record().getActive();
+        LockWaitInfo lockWait = end.waits().lockWait();
+        if (active.hasDeletionStatement()) {
+            lockWait = LockWaits.createRunning(
+                    active.getDeletionStatement().getWaitMillis(), LockWaits.getInheritedTtlMillis(lockWait));
         }
-        context.directory().setDeletionWaitMillis(groupId, waitMillis);
-        return GossipExchange.pushState(context);
+        // A lost catalog may have given out the exemption of an inherited group already.
+        Seal.Builder seal = Seal.newBuilder()
+                .setRevision(end.revision())
+                .setEstimated(!end.isSealed())
+                .setCoversAllHolders(end.isSealed() && !store.isInherited(active.getGroupId()));
+        long waitMillis = end.waits().grantDelayMillis();
+        if (lockWait.getState() == LockWaitInfo.State.UNSTATED
+                || lockWait.getWaitMillis() > Limits.MAX_DELETION_WAIT_MILLIS) {
+            seal.setLockWait(
+                    lockWait.toBuilder().setNamespace(entry.namespace()).setGroupId(active.getGroupId()));
+        } else {
+            waitMillis = Math.max(waitMillis, lockWait.getWaitMillis());
+        }
+        return seal.setRemainingWaitMillis(LockWaits.addClockDrift(waitMillis)).build();
     }
 
-    private CompletableFuture<Seal> sealActiveGroup(Entry entry, GroupDescriptor group) {
-        // The seal must include the start revision and the grant delay of the activation, which a sealed group refuses.
+    private CompletableFuture<GroupEnd> sealActiveGroup(Entry entry, GroupDescriptor group) {
+        // The seal must include the start revision and the waits of the activation, which a sealed group refuses.
         CompletableFuture<?> activated = entry.record().getActive().getActivated()
                 ? Futures.completeEmpty()
                 : Futures.recover(
@@ -266,55 +282,48 @@ final class NamespaceDeletion {
                         failure -> failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND
                                 ? completedFuture(CommandResult.getDefaultInstance())
                                 : CompletableFuture.failedFuture(failure));
-        CompletableFuture<Seal> seal = Futures.recover(
-                activated.thenCompose(_ -> writeSeal(entry, group)),
-                failure -> requireLost(group, _ -> failure).thenCompose(survey -> estimateSeal(entry, group, survey)));
+        CompletableFuture<GroupEnd> seal = Futures.recover(
+                activated.thenCompose(_ -> writeSeal(group)),
+                failure -> requireLost(group, _ -> failure).thenApply(survey -> estimateEnd(entry, group, survey)));
         return Futures.explainFailure(
                 seal,
                 FailureCode.OUTCOME_UNKNOWN,
                 "namespace " + entry.namespace() + " will be sealed once its group serves");
     }
 
-    private CompletableFuture<Seal> sealEarlierGroup(Entry entry, GroupDescriptor group) {
+    private CompletableFuture<GroupEnd> sealEarlierGroup(Entry entry, GroupDescriptor group) {
         return Futures.recover(
-                writeSeal(entry, group),
+                writeSeal(group),
                 _ -> ClusterSurvey.collect(context, List.of(group.groupId()))
-                        .thenCompose(survey -> estimateSeal(entry, group, survey)));
+                        .thenApply(survey -> estimateEnd(entry, group, survey)));
     }
 
     /** The seal stops the group by its own log, so that no partition can leave it serving beside a successor. */
-    private CompletableFuture<Seal> writeSeal(Entry entry, GroupDescriptor group) {
-        long lockDelayMillis = entry.record().getActive().getActivation().getLockDelayMillis();
+    private CompletableFuture<GroupEnd> writeSeal(GroupDescriptor group) {
         return lifecycle
                 .writeToGroup(group, Command.newBuilder().setSeal(Empty.getDefaultInstance()))
                 .thenApply(CommandResult::getNamespaceInfo)
-                .thenApply(info -> Seal.newBuilder()
-                        .setRevision(info.getRevision())
-                        .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(info.getLongestGrantTtlMillis()))
-                        .setLockDelayPending(lockDelayMillis > 0
-                                && info.getSuccessorDelayMillis() >= lockDelayMillis
-                                && !info.getLockDelayElapsed())
-                        .build());
+                .thenApply(info -> {
+                    if (!info.hasLongestElectionTtlMillis()) {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "the primary of group " + group.groupId()
+                                        + " must be upgraded to report its leased keys");
+                    }
+                    long keyTtlMillis = info.getLongestKeyTtlMillis();
+                    LockWaitInfo lockWait = LockWaits.combineWaits(
+                            info.getLockWait(), LockWaits.createRunning(keyTtlMillis, keyTtlMillis));
+                    return new GroupEnd(
+                            info.getRevision(), new Waits(info.getLongestElectionTtlMillis(), lockWait), true);
+                });
     }
 
-    private CompletableFuture<Seal> estimateSeal(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
-        return describeSurvivors(group, survey)
-                .thenApply(info -> Seal.newBuilder()
-                        .setRevision(lifecycle.computeStartRevision(
-                                entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN))
-                        .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(
-                                lifecycle.computeLostGroupDelay(entry, group.groupId(), info)))
-                        .setEstimated(true)
-                        .build());
-    }
-
-    private static Seal combineSeals(Seal first, Seal second) {
-        return Seal.newBuilder()
-                .setRevision(Math.max(first.getRevision(), second.getRevision()))
-                .setRemainingWaitMillis(Math.max(first.getRemainingWaitMillis(), second.getRemainingWaitMillis()))
-                .setEstimated(first.getEstimated() || second.getEstimated())
-                .setLockDelayPending(first.getLockDelayPending() || second.getLockDelayPending())
-                .build();
+    private GroupEnd estimateEnd(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
+        NamespaceInfo info = describeSurvivors(group, survey);
+        return new GroupEnd(
+                lifecycle.computeStartRevision(entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN),
+                SuccessorWaits.computeAfterLoss(entry, info),
+                false);
     }
 
     /** Waits out the grants of a sealed group, and frees its name. */
@@ -339,22 +348,6 @@ final class NamespaceDeletion {
         return GossipExchange.pushState(context);
     }
 
-    /** Returns the revision below which a backup may know locks that this deletion has not waited for, or 0. */
-    private long computeUnsealedRevisionLimit(NamespaceRecord record) {
-        ActiveGroup active = record.getActive();
-        if (active.getSeal().getEstimated()) {
-            return active.getSeal().getRevision();
-        }
-        // The start revision and the lock delay of an inherited group were lost with its catalog.
-        if (active.getSeal().getLockDelayPending() || store.isInherited(active.getGroupId())) {
-            return active.getSeal().getRevision() + 1;
-        }
-        // A rebuilt catalog does not know how the groups before its first one of this name have ended.
-        return store.isRebuilt() && record.getSealedRevision() == 0
-                ? active.getActivation().getStartRevision()
-                : 0;
-    }
-
     /** Stores the remaining time, not a deadline, because the clocks of two primaries are unrelated. */
     private void runWaitStep(Entry entry, long deadlineNanos, CompletableFuture<Entry> result) {
         if (!entry.record().hasActive()) {
@@ -365,26 +358,27 @@ final class NamespaceDeletion {
         CompletableFuture<Entry> step = scheduler
                 .sleep(Math.min(WAIT_STEP_MILLIS, scheduler.getRemainingMillis(deadlineNanos)))
                 .thenCompose(_ -> {
-                    ActiveGroup active = entry.record().getActive();
                     NamespaceRecord.Builder update = entry.record().toBuilder();
                     long remainingMillis = scheduler.getRemainingMillis(deadlineNanos);
                     if (remainingMillis > 0) {
                         update.getActiveBuilder().getSealBuilder().setRemainingWaitMillis(remainingMillis);
                     } else {
-                        context.directory().setDeletionWaitMillis(active.getGroupId(), 0);
-                        update = RequestHistory.addRequest(
-                                entry.record(), active.getRequestToken(), active.getGroupId());
-                        update.clearActive()
-                                .setUnsealedRevisionLimit(Math.max(
-                                        update.getUnsealedRevisionLimit(),
-                                        computeUnsealedRevisionLimit(entry.record())))
-                                .setSealEstimated(active.getSeal().getEstimated())
-                                .setSealedRequestToken(active.getRequestToken())
-                                .setSealedRevision(
-                                        Math.max(active.getSeal().getRevision(), update.getSealedRevision()));
+                        update = freeName(entry.record());
                     }
                     return store.update(entry, update);
                 });
         scheduler.consume(step, updated -> runWaitStep(updated, deadlineNanos, result), result::completeExceptionally);
+    }
+
+    private static NamespaceRecord.Builder freeName(NamespaceRecord record) {
+        ActiveGroup active = record.getActive();
+        Seal seal = active.getSeal();
+        NamespaceRecord.Builder update = RequestHistory.addRequest(
+                        record, active.getRequestToken(), active.getGroupId())
+                .clearActive()
+                .setSealedRequestToken(active.getRequestToken())
+                .setSealedRevision(Math.max(seal.getRevision(), record.getSealedRevision()))
+                .setExemptGroupId(seal.getCoversAllHolders() ? active.getGroupId() : 0);
+        return seal.hasLockWait() ? update.setLockWait(seal.getLockWait()) : update;
     }
 }

@@ -5,17 +5,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.AdminRequest;
-import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -25,9 +27,8 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.status.GossipExchange;
+import io.viewstamp.server.control.rpc.NodeRpc;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,20 +46,20 @@ final class NamespaceLifecycle {
     /** How long a step waits for a group before it lets other requests for the same name run. */
     private static final long GROUP_TIMEOUT_MILLIS = 5_000;
 
-    /** The wait for grants is longer by this fraction, which covers the drift between clocks. */
-    private static final int CLOCK_DRIFT_DIVISOR = 20;
-
     /** About the heap that a key takes beyond its own bytes and those of its value. */
     private static final long KEY_OVERHEAD_BYTES = 100;
 
     private final ControlContext context;
     private final CatalogStore store;
     private final GroupStarter starter;
+    private final SuccessorWaits successorWaits;
 
-    NamespaceLifecycle(ControlContext context, CatalogStore store, GroupStarter starter) {
+    NamespaceLifecycle(
+            ControlContext context, CatalogStore store, GroupStarter starter, SuccessorWaits successorWaits) {
         this.context = context;
         this.store = store;
         this.starter = starter;
+        this.successorWaits = successorWaits;
     }
 
     /** Returns true if the record has a step left that needs no request to continue. */
@@ -101,7 +102,7 @@ final class NamespaceLifecycle {
         }
         RequestHistory.checkBinding(entry, adminRequest, FailureCode.ALREADY_EXISTS);
         if (request.getRestore()) {
-            OutdatedNodes.requireNoUnsupportedNode(context, "a restore");
+            OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
         }
         CompletableFuture<List<String>> chosen = request.getNodesCount() > 0
                 ? completedFuture(request.getNodesList())
@@ -120,19 +121,21 @@ final class NamespaceLifecycle {
                     // A watch of the sealed group resumes at the revision after the sealed one, which must be
                     // compacted.
                     long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
+                    Waits waits = successorWaits.computeInherited(started);
+                    CompletableFuture<Empty> prepared =
+                            waits.equals(Waits.NONE) ? Futures.completeEmpty() : awaitLockWaitSupport(started);
                     // A rebuilt catalog lacks the sealed revisions.
-                    long grantDelayMillis = getInheritedWaitMillis(entry.namespace());
-                    return awaitLevelOrLocks(started, grantDelayMillis, 0)
+                    return abortOnFailure(started, prepared)
                             .thenCompose(_ -> commitActive(
                                     started,
                                     store.isRebuilt() ? computeStartRevision(started, 0) : startRevision,
-                                    grantDelayMillis,
-                                    0));
+                                    waits));
                 });
     }
 
     /** Activates a restored group. */
-    CompletableFuture<Entry> finishRestore(Entry entry, FinishRestoreRequest request) {
+    CompletableFuture<Entry> finishRestore(Entry entry, AdminRequest adminRequest) {
+        FinishRestoreRequest request = adminRequest.getFinishRestore();
         NamespaceRecord record = entry.record();
         if (record.getActive().getGroupId() == request.getGroupId()) {
             return finishActivation(entry);
@@ -142,139 +145,55 @@ final class NamespaceLifecycle {
                 || !record.getPending().getImporting()) {
             throw createNoRestoreFailure(request.getGroupId());
         }
-        OutdatedNodes.requireNoUnsupportedNode(context, "a restore");
-        // A deletion has waited for the leaders of all earlier groups of this name in this cluster, and for no others.
-        BackupSource source = request.getSource();
-        CompletableFuture<NamespaceRecord> knownSource =
-                source.getClusterId() == context.directory().getClusterId()
-                        ? store.read(source.getNamespace()).thenApply(Entry::record)
-                        : completedFuture(NamespaceRecord.getDefaultInstance());
-        return knownSource.thenCompose(sourceRecord -> {
-            boolean isSealed = !record.getSealEstimated() && hasAwaitedLocks(sourceRecord, request);
-            long grantDelayMillis = Math.max(
-                    isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis()),
-                    getInheritedWaitMillis(entry.namespace()));
-            // A backup of any age lacks the later locks. No wait can cover those of a source that still exists.
-            boolean delaysLocks = !sourceRecord.hasActive()
-                    && (!isSealed || request.getBackupRevision() < sourceRecord.getUnsealedRevisionLimit());
-            long lockDelayMillis = delaysLocks && isSupportedByAllNodes(3) ? Limits.MAX_LOCK_TTL_MILLIS : 0;
-            return awaitLevelOrLocks(entry, grantDelayMillis, lockDelayMillis)
-                    .thenCompose(remainingLockDelayMillis -> commitActive(
-                            entry,
-                            computeStartRevision(entry, request.getBackupRevision()),
-                            grantDelayMillis,
-                            remainingLockDelayMillis));
-        });
+        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        // A refused statement must not use up the source's exemption.
+        Waits inherited = successorWaits.computeInherited(entry);
+        SuccessorWaits.checkStatement(
+                adminRequest,
+                Math.max(
+                        request.getSource().getLongestTtlMillis(),
+                        LockWaits.getInheritedTtlMillis(inherited.lockWait())));
+        return awaitLockWaitSupport(entry)
+                .thenCompose(_ -> successorWaits.claimExemption(entry, request.getSource()))
+                .thenCompose(sourceWaits -> commitActive(
+                        entry,
+                        computeStartRevision(entry, request.getBackupRevision()),
+                        sourceWaits.combineWith(inherited).applyStatement(adminRequest)));
     }
 
-    /** Returns true if deletions of the backup's source have waited for every lock that the backup knows. */
-    private static boolean hasAwaitedLocks(NamespaceRecord sourceRecord, FinishRestoreRequest request) {
-        // Without a seal, only the minimum wait is certain.
-        boolean mayHaveLongerLock = request.getBackupRevision() < sourceRecord.getUnsealedRevisionLimit()
-                && request.getSource().getSuccessorDelayMillis() > Limits.MAX_CANDIDATE_TTL_MILLIS;
-        return !sourceRecord.hasActive()
-                && sourceRecord.getSealedRevision() > 0
-                && !sourceRecord.getSealEstimated()
-                && !mayHaveLongerLock;
-    }
-
-    /**
-     * A group of feature level 1 accepts locks during its grant delay, and one of level 2 has no lock delay. So this waits
-     * until the pending group has the level that its delays need, or until they have passed.
-     *
-     * @return the lock delay for the activation, which is 0 unless the group has reached level 3
-     */
-    CompletableFuture<Long> awaitLevelOrLocks(Entry entry, long grantDelayMillis, long lockDelayMillis) {
-        long waitMillis = addClockDrift(Math.max(grantDelayMillis, lockDelayMillis));
-        if (waitMillis == 0) {
-            return completedFuture(0L);
-        }
-        int requiredLevel = lockDelayMillis > 0 ? 3 : 2;
-        long deadlineNanos = context.scheduler().computeDeadline(waitMillis);
-        CompletableFuture<Optional<Empty>> reached = isSupportedByAllNodes(requiredLevel)
-                ? Futures.ignoreFailure(
-                        context.scheduler().retry(deadlineNanos, () -> checkLevel(entry, requiredLevel)))
-                : completedFuture(Optional.empty());
-        context.scheduler().schedule(GROUP_TIMEOUT_MILLIS, () -> {
-            if (!reached.isDone() || !isSupportedByAllNodes(requiredLevel)) {
-                LOG.warn(
-                        "Namespace {} starts within {} ms, once earlier locks have expired, because its group lacks feature level {}",
-                        entry.namespace(),
-                        context.scheduler().getRemainingMillis(deadlineNanos),
-                        requiredLevel);
-            }
-        });
-        return reached.thenCompose(result -> result.isPresent()
-                ? completedFuture(lockDelayMillis)
-                : context.scheduler()
-                        .sleep(context.scheduler().getRemainingMillis(deadlineNanos))
-                        .thenApply(_ -> 0L));
+    /** Completes once the pending group of {@code entry} can enforce a wait for locks. */
+    CompletableFuture<Empty> awaitLockWaitSupport(Entry entry) {
+        PendingGroup pending = entry.record().getPending();
+        return awaitLockWaitSupport(new GroupClient(context, pending.getGroupId(), pending.getMembersList()));
     }
 
     /** A group's level rises only once its primary has reached every member, and before its activation only at a write. */
-    private CompletableFuture<Empty> checkLevel(Entry entry, int requiredLevel) {
-        PendingGroup pending = entry.record().getPending();
-        GroupClient group = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
+    CompletableFuture<Empty> awaitLockWaitSupport(GroupClient group) {
         long deadlineNanos = context.scheduler().computeDeadline(GROUP_TIMEOUT_MILLIS);
+        return Futures.invoke(() -> {
+            OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+            return Futures.recover(
+                    context.scheduler().retry(deadlineNanos, () -> checkLevel(group, deadlineNanos)),
+                    // A group that answers at a lower level will not rise before a link or a member is repaired.
+                    _ -> group.readInfo(context.scheduler().computeDeadline(NodeRpc.QUERY_TIMEOUT_MILLIS))
+                            .thenApply(info -> requireLevel(info, FailureCode.FAILED_PRECONDITION)));
+        });
+    }
+
+    private static CompletableFuture<Empty> checkLevel(GroupClient group, long deadlineNanos) {
         return group.write(Command.newBuilder().setImportKeys(ImportRequest.getDefaultInstance()), deadlineNanos)
                 .thenCompose(_ -> group.readInfo(deadlineNanos))
-                .thenApply(info -> {
-                    if (info.getFeatureLevel() < requiredLevel) {
-                        throw new ControlException(
-                                FailureCode.UNAVAILABLE,
-                                "group " + pending.getGroupId() + " has feature_level=" + info.getFeatureLevel());
-                    }
-                    return Empty.getDefaultInstance();
-                });
+                .thenApply(info -> requireLevel(info, FailureCode.UNAVAILABLE));
     }
 
-    /** Returns the longest wait that a lost catalog has left unfinished in a deletion of {@code namespace}, or 0. */
-    long getInheritedWaitMillis(String namespace) {
-        return context.directory().getDeletionWaits().entrySet().stream()
-                .filter(wait -> {
-                    GroupDescriptor group = context.directory().findDescriptor(wait.getKey());
-                    return store.isInherited(wait.getKey())
-                            && group != null
-                            && group.namespace().equals(namespace);
-                })
-                .mapToLong(wait -> Math.min(wait.getValue(), getMaxDelayMillis()))
-                .max()
-                .orElse(0);
-    }
-
-    private boolean isSupportedByAllNodes(int featureLevel) {
-        return context.getNodeNames().stream()
-                .allMatch(node -> context.requireMember(node).featureLevel() >= featureLevel);
-    }
-
-    static long addClockDrift(long waitMillis) {
-        return waitMillis + waitMillis / CLOCK_DRIFT_DIVISOR;
-    }
-
-    /** Returns the grant delay after an unsealed group that reported {@code successorDelayMillis}, or 0 for nothing. */
-    long limitGrantDelay(long successorDelayMillis) {
-        return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, getMaxDelayMillis());
-    }
-
-    /**
-     * Returns the grant delay after a lost group. A {@code survivor} that has not executed the activation, or is absent, does
-     * not know its delay, so that counts as not elapsed.
-     */
-    long computeLostGroupDelay(Entry entry, long groupId, NamespaceInfo survivor) {
-        long activationDelayMillis = 0;
-        if (survivor.getLifecycle() == NamespaceInfo.Lifecycle.CREATED) {
-            ActivateRequest activation = entry.record().getActive().getActivation();
-            activationDelayMillis = Math.max(
-                    Math.max(activation.getGrantDelayMillis(), activation.getLockDelayMillis()),
-                    context.directory().getActivationDelayMillis(groupId));
+    private static Empty requireLevel(NamespaceInfo info, FailureCode failureCode) {
+        if (info.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT) {
+            throw new ControlException(
+                    failureCode,
+                    "the new group cannot enforce a lock wait, because it has feature_level=" + info.getFeatureLevel()
+                            + " until its primary has reached all its members; see: viewstamp status");
         }
-        return limitGrantDelay(Math.max(
-                survivor.getSuccessorDelayMillis(), Math.min(activationDelayMillis, Limits.MAX_GRANT_DELAY_MILLIS)));
-    }
-
-    /** A group's primary may refuse an activation with a longer delay. */
-    private long getMaxDelayMillis() {
-        return isSupportedByAllNodes(3) ? Limits.MAX_LOCK_DELAY_MILLIS : Limits.MAX_GRANT_DELAY_MILLIS;
+        return Empty.getDefaultInstance();
     }
 
     static ControlException createNoRestoreFailure(long groupId) {
@@ -341,39 +260,38 @@ final class NamespaceLifecycle {
         return Math.max(context.scheduler().getWallClockMicros(), Math.max(knownRevision, recordedRevision) + 1);
     }
 
-    /** Commits ACTIVE for the pending group, which deletes the group that it replaces, and activates it. */
-    CompletableFuture<Entry> commitActive(
-            Entry entry, long startRevision, long grantDelayMillis, long lockDelayMillis) {
+    /**
+     * Commits ACTIVE for the pending group, which deletes the group that it replaces, and activates it. Unless {@code waits}
+     * is {@link Waits#NONE}, {@link #awaitLockWaitSupport} must have completed.
+     */
+    CompletableFuture<Entry> commitActive(Entry entry, long startRevision, Waits waits) {
         PendingGroup pending = entry.record().getPending();
         ActiveGroup.Builder active = ActiveGroup.newBuilder()
                 .setGroupId(pending.getGroupId())
                 .addAllMembers(pending.getMembersList())
                 .setRequestToken(pending.getRequestToken())
-                .setActivation(ActivateRequest.newBuilder()
+                .setActivation(createActivation(entry.namespace(), pending.getGroupId(), waits)
                         .setStartRevision(startRevision)
-                        .setGrantDelayMillis(grantDelayMillis)
-                        .setLockDelayMillis(lockDelayMillis)
                         .setQuotaBytes(pending.getQuotaBytes()));
-        NamespaceRecord.Builder update = entry.record().hasActive()
-                ? RequestHistory.addReplacement(entry.record()).setUnsealedRevisionLimit(startRevision)
-                : entry.record().toBuilder();
-        return publishGrantDelay(pending.getGroupId(), Math.max(grantDelayMillis, lockDelayMillis))
-                .thenCompose(_ -> store.update(entry, update.clearPending().setActive(active)))
-                .thenCompose(this::finishActivation);
+        NamespaceRecord.Builder update =
+                entry.record().hasActive() ? RequestHistory.addReplacement(entry.record()) : entry.record().toBuilder();
+        update.clearPending()
+                .setActive(active)
+                .clearLockWait()
+                .clearExemptGroupId()
+                .clearExemptionUserId();
+        return store.update(entry, update).thenCompose(this::finishActivation);
     }
 
-    /** If this catalog is lost, its successor knows a delay above the minimum of {@link #limitGrantDelay} only by gossip. */
-    private CompletableFuture<?> publishGrantDelay(long groupId, long grantDelayMillis) {
-        if (grantDelayMillis <= Limits.MAX_CANDIDATE_TTL_MILLIS) {
-            return Futures.completeEmpty();
-        }
-        context.directory().setActivationDelayMillis(groupId, grantDelayMillis);
-        return GossipExchange.pushState(context);
-    }
-
-    /** Returns a grant delay that suffices for a group whose record was lost before its activation. */
-    long getInheritedGrantDelayMillis(long groupId) {
-        return Math.max(Limits.MAX_LOCK_TTL_MILLIS, context.directory().getActivationDelayMillis(groupId));
+    static ActivateRequest.Builder createActivation(String namespace, long groupId, Waits waits) {
+        ActivateRequest.Builder activation = ActivateRequest.newBuilder();
+        return waits.equals(Waits.NONE)
+                ? activation
+                : activation
+                        .setGrantDelayMillis(waits.grantDelayMillis())
+                        .setLockWait(waits.lockWait().toBuilder()
+                                .setNamespace(namespace)
+                                .setGroupId(groupId));
     }
 
     /** Publishes the active group's first epoch, unless gossip knows the group, and returns its latest descriptor. */

@@ -3,7 +3,6 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
@@ -55,7 +54,7 @@ final class SurvivingLogs {
     }
 
     /**
-     * Returns the info of {@code replica} with the revision, quota and successor delay of its whole log. Its commit number can
+     * Returns the info of {@code replica} with the revision, quota and longest TTL of its whole log. Its commit number can
      * lag acknowledged entries, above all after a restart.
      */
     static CompletableFuture<NamespaceInfo> describeLog(ControlContext context, String node, ReplicaState replica) {
@@ -72,37 +71,10 @@ final class SurvivingLogs {
                     return committed.toBuilder()
                             .setRevision(Math.max(committed.getRevision(), latest.getRevision()))
                             .setQuotaBytes(latest.getQuotaBytes())
-                            .setSuccessorDelayMillis(
-                                    Math.max(committed.getSuccessorDelayMillis(), latest.getSuccessorDelayMillis()))
+                            .setLongestTtlMillis(
+                                    Math.max(committed.getLongestTtlMillis(), latest.getLongestTtlMillis()))
                             .build();
                 });
-    }
-
-    /**
-     * As {@link #describeLog}, for a deletion. Without memory for a copy, the successor delay is an upper bound, and the revision is
-     * the committed one, which {@link ForcedRecovery#LOST_REVISION_MARGIN} raises above the uncommitted entries. A bound
-     * above both the committed delay and {@link Limits#MAX_LOCK_TTL_MILLIS} needs the copy.
-     */
-    static CompletableFuture<NamespaceInfo> describeOrEstimateLog(
-            ControlContext context, String node, ReplicaState replica) {
-        return Futures.recover(describeLog(context, node, replica), failure -> {
-            if (failure.getCode() != FailureCode.QUOTA_EXCEEDED) {
-                throw failure;
-            }
-            return context.rpc()
-                    .call(node, Call.newBuilder().setEstimateGroupId(replica.getGroupId()), COPY_TIMEOUT_MILLIS)
-                    .thenApply(reply -> {
-                        NamespaceInfo committed = replica.getInfo();
-                        if (reply.getGroupInfo().getSuccessorDelayMillis()
-                                > Math.max(committed.getSuccessorDelayMillis(), Limits.MAX_LOCK_TTL_MILLIS)) {
-                            // The bound may be the TTL of data, for which the name must not become unusable.
-                            throw failure;
-                        }
-                        return committed.toBuilder()
-                                .mergeFrom(reply.getGroupInfo())
-                                .build();
-                    });
-        });
     }
 
     /** Uses only the proofs that follow from the logs' positions. */

@@ -5,6 +5,7 @@ import com.google.protobuf.TextFormat;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HostAndPort;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.server.control.rpc.ControlException;
 import java.util.HashSet;
@@ -76,5 +77,11 @@ public final class Arguments {
 
     public static ControlException reject(String message) {
         return new ControlException(FailureCode.INVALID_ARGUMENT, message);
+    }
+
+    public static void checkLockWait(long waitMillis) {
+        if (waitMillis < 0 || waitMillis > Limits.MAX_LOCK_WAIT_MILLIS) {
+            throw reject("wait_millis=" + waitMillis + " is outside [0, " + Limits.MAX_LOCK_WAIT_MILLIS + "]");
+        }
     }
 }

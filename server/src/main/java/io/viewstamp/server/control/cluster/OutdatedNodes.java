@@ -28,17 +28,28 @@ public final class OutdatedNodes {
         }
     }
 
+    /** Fails unless every node that is not removed enforces a stated wait for locks. Release 0.3.0 would guess one. */
+    public static void requireLockWaitSupport(ControlContext context, FailureCode failureCode) {
+        int ownLevel = context.requireMember(context.identity().name()).featureLevel();
+        requireMinLevel(
+                context,
+                "a deletion, restore or forced recovery",
+                Math.min(FeatureLevel.STATED_LOCK_WAIT, ownLevel),
+                failureCode);
+    }
+
     /**
      * Fails while the last known level of a node is too low for a handshake with this node, unless that node is removed. Such
      * nodes still serve each other, and they neither stop a replaced group nor report how long its locks last.
      */
     public static void requireNoUnsupportedNode(ControlContext context, String operation) {
-        requireNoUnsupportedNode(context, operation, FailureCode.FAILED_PRECONDITION);
-    }
-
-    public static void requireNoUnsupportedNode(ControlContext context, String operation, FailureCode failureCode) {
         int minLevel = FeatureLevel.getMinNodeLevel(
                 context.requireMember(context.identity().name()).featureLevel());
+        requireMinLevel(context, operation, minLevel, FailureCode.FAILED_PRECONDITION);
+    }
+
+    private static void requireMinLevel(
+            ControlContext context, String operation, int minLevel, FailureCode failureCode) {
         List<String> nodes = selectOutdatedNodes(context.directory().getMembers(), minLevel).stream()
                 .filter(node -> node.intent() != NodeIntent.REMOVED)
                 .map(Member::name)

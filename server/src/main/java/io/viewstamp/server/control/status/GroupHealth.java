@@ -99,6 +99,9 @@ public final class GroupHealth {
         status.setView(primary.getView())
                 .setStoredBytes(primary.getInfo().getStoredBytes())
                 .setQuotaBytes(primary.getInfo().getQuotaBytes());
+        if (primary.getInfo().hasLockWait() && primary.getInfo().getLifecycle() == NamespaceInfo.Lifecycle.ACTIVE) {
+            status.setLockWait(primary.getInfo().getLockWait().toBuilder().setNamespace(status.getName()));
+        }
         switch (primary.getInfo().getLifecycle()) {
             case CREATED -> status.setWaitingFor("its activation by the catalog's primary");
             case SEALED ->

@@ -59,6 +59,7 @@ enum Promise {
     SESSIONS_SURVIVE_OUTAGES,
     EPHEMERAL_KEYS,
     REPLACEMENT_ENDS_SESSIONS,
+    LOCKS_AFTER_REPLACEMENT,
     BACKUP_CONTENT,
     EXIT_CODES,
     AUTOMATIC_RECOVERY;
@@ -128,6 +129,7 @@ enum Promise {
                     SESSIONS_SURVIVE_OUTAGES,
                     EPHEMERAL_KEYS,
                     REPLACEMENT_ENDS_SESSIONS,
+                    LOCKS_AFTER_REPLACEMENT,
                     BACKUP_CONTENT,
                     EXIT_CODES,
                     AUTOMATIC_RECOVERY -> FaultChecks.checkObservations(record, this);

@@ -147,7 +147,10 @@ final class PromiseRun {
                 new CommandProbe(record, target.getCluster())::probeHealthyCluster, Thread::startVirtualThread);
         CompletableFuture<Void> recreation =
                 CompletableFuture.runAsync(deletions::recreateNamespace, Thread::startVirtualThread);
+        CompletableFuture<Void> copy = CompletableFuture.runAsync(
+                new ReplacementScenarios(record, target, "copied")::restoreBesideTheSource, Thread::startVirtualThread);
         replacements.restoreNamespace();
+        copy.join();
         recreation.join();
         commands.join();
         // No earlier step has a fault that affects this load, which would only slow those steps down.

@@ -4,6 +4,7 @@ import io.viewstamp.client.Admin;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LockWait;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampClient;
@@ -79,6 +80,23 @@ final class ReplacementScenarios {
         record.addObservation(Promise.BACKUP_CONTENT, "the restored keys", expected, listContent());
     }
 
+    /** Restores a copy while a lock is held that the backup does not know, as after the loss of a whole cluster. */
+    void restoreBesideTheSource() {
+        Path file = target.getCluster().getDirectory().resolve(namespaceName + ".backup");
+        Namespace copy = target.getCluster().getClient().getNamespace(namespaceName + "-copy");
+        LockProbe lock = new LockProbe(record);
+        try (OutputStream output = Files.newOutputStream(file)) {
+            admin.backupNamespace(namespaceName, output, _ -> {});
+            lock.takeFirstLock(namespace);
+            admin.restoreNamespace(copy.getName(), 3, file, _ -> {});
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot copy namespace " + namespaceName + " through " + file, e);
+        }
+        lock.observeRefusal(copy);
+        admin.setLockWait(copy.getName(), LockWait.of(LockProbe.TTL));
+        lock.observeSecondLock(copy);
+    }
+
     /** The survivor misses the old grant, and the two other members return afterwards with their disks intact. */
     void forceRecovery() {
         LocalCluster cluster = target.getCluster();
@@ -120,9 +138,16 @@ final class ReplacementScenarios {
         Leadership oldGrant = winElection(oldSession);
         GrantSampler oldSampler = new GrantSampler(record, oldHolder, oldGrant.getFencingToken());
         oldSampler.takeSample(oldGrant::isLeader);
+        LockProbe lock = new LockProbe(record);
+        lock.takeFirstLock(oldHolder.getNamespace());
         target.getProxy().isolate(oldLeaderName);
         record.addEvent(new Replacement(promise, namespaceName, record.getNanos()));
         replacement.run();
+        if (promise == Promise.TOKENS_AFTER_FORCED_RECOVERY) {
+            lock.observeRefusal(namespace);
+            Workers.retryCall(() -> admin.setLockWait(namespaceName, new LockWait(LockProbe.TTL, true)));
+        }
+        lock.observeSecondLock(namespace);
 
         RecordingNamespace newHolder = target.getNamespace("new-leader", namespaceName);
         try (Session newSession =
@@ -156,6 +181,7 @@ final class ReplacementScenarios {
 
     private List<String> listContent() {
         return Workers.retryCall(() -> namespace.list(KeyRange.all())).entries().stream()
+                .filter(entry -> !entry.keyString().equals(LockProbe.KEY))
                 .map(entry -> entry.keyString() + "=" + entry.valueString())
                 .toList();
     }

@@ -174,7 +174,7 @@ final class RollingUpgrade implements Scenario {
 
     /** Moves the busiest namespace to upgraded nodes only, and then to earlier ones only. */
     private static void administerCluster(ScenarioRun run, String node) throws InterruptedException {
-        LOG.info("moves, a creation and a deletion through {}", node);
+        LOG.info("moves, a creation and a refused deletion through {}", node);
         Admin admin = run.observer.getAdmin(node).withTimeout(ADMIN_TIMEOUT);
         List<String> nodes = run.listNodes();
         run.observer.waitForStatus(
@@ -187,8 +187,25 @@ final class RollingUpgrade implements Scenario {
         String namespace = "created-through-" + node;
         admin.createNamespace(namespace, 5);
         run.cluster.getClient().getNamespace(namespace).put("key", "value");
-        admin.deleteNamespace(namespace);
+        if (admin.getStatus().getNodesList().stream()
+                .anyMatch(
+                        status -> status.getName().equals(node) && status.getFeatureLevel() == FeatureLevel.CURRENT)) {
+            requireRefusedDeletion(admin, namespace);
+        }
         admin.moveNamespace(run.listNamespaces().getFirst(), nodes.subList(nodes.size() - 3, nodes.size()));
+    }
+
+    /** A node of the earlier release would guess the wait for locks. */
+    private static void requireRefusedDeletion(Admin admin, String namespace) {
+        try {
+            admin.deleteNamespace(namespace);
+        } catch (ViewstampException e) {
+            if (e.getCode() == FailureCode.FAILED_PRECONDITION) {
+                return;
+            }
+            throw e;
+        }
+        throw new IllegalStateException("namespace " + namespace + " was deleted during the upgrade");
     }
 
     /** Returns the level of {@code earlierNode}. */

@@ -254,6 +254,7 @@ class PromiseTest {
                     SESSIONS_SURVIVE_OUTAGES,
                     EPHEMERAL_KEYS,
                     REPLACEMENT_ENDS_SESSIONS,
+                    LOCKS_AFTER_REPLACEMENT,
                     BACKUP_CONTENT,
                     EXIT_CODES,
                     AUTOMATIC_RECOVERY ->

@@ -3,11 +3,9 @@ package io.viewstamp.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
-import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
-import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -188,8 +186,7 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void committedGroupIsActivatedWithItsGrantDelay() {
-        long delayMillis = 400_000;
+    void committedGroupIsActivatedWithAnUnstatedLockWait() {
         long groupId = cluster.run("n1", Requests.startRestore("orders", "n1", "n4", "n5"))
                 .getRoute()
                 .getGroupId();
@@ -204,8 +201,8 @@ class CatalogRecoveryTest {
                         .setTimeoutMillis(2_000)
                         .setFinishRestore(FinishRestoreRequest.newBuilder()
                                 .setNamespace("orders")
-                                .setGroupId(groupId)
-                                .setSource(BackupSource.newBuilder().setSuccessorDelayMillis(delayMillis))),
+                                .setGroupId(groupId))
+                        .setLockWait(LockClient.createStatement(0)),
                 FailureCode.OUTCOME_UNKNOWN);
         List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
         List.of("n3", "n4", "n5").forEach(node -> cluster.getNode(node).start());
@@ -213,16 +210,8 @@ class CatalogRecoveryTest {
         recoverCatalogAfterDiskLosses();
 
         cluster.waitUntilHealthy("orders");
-        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS - 30_000);
         assertThat(cluster.campaign(groupId, 1_000)).isZero();
-        cluster.runForMillis(delayMillis - Limits.MAX_LOCK_TTL_MILLIS);
-        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(delayMillis)));
-        Request.Builder lock = Requests.put("truck/1", "");
-        lock.getWriteBuilder().getCommandBuilder().getPutBuilder().setSessionId(1);
-        assertThat(cluster.callGroup(groupId, lock).getFailure().getMessage())
-                .contains("lock_delay_millis=" + delayMillis);
-        cluster.runForMillis(60_000);
-        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, lock));
+        new LockClient(cluster).assertUnstated(groupId, "orders", 0);
         assertThat(cluster.campaign(groupId, 1_000)).isPositive();
     }
 
@@ -234,24 +223,8 @@ class CatalogRecoveryTest {
 
         long groupId = cluster.run("n5", Requests.create("orders")).getRoute().getGroupId();
 
-        cluster.runForMillis(ttlMillis - 60_000);
-        assertThat(cluster.callGroup(groupId, openLease(ttlMillis)).getFailure().getCode())
-                .isEqualTo(FailureCode.FAILED_PRECONDITION);
-        cluster.runForMillis(120_000);
-        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(ttlMillis)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void elapsedWaitOfADeletionDelaysNoSuccessor(boolean elapsesBeforeTheLoss) {
-        startDeletionOfLostNamespace(70_000);
-        cluster.runForMillis(elapsesBeforeTheLoss ? 80_000 : 0);
-        recoverCatalogAfterDiskLosses();
-        cluster.runForMillis(elapsesBeforeTheLoss ? 0 : 80_000);
-
-        long groupId = cluster.run("n5", Requests.create("orders")).getRoute().getGroupId();
-
-        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(10_000)));
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        new LockClient(cluster).assertUnstated(groupId, "orders", 0);
     }
 
     private void startDeletionOfLostNamespace(long ttlMillis) {

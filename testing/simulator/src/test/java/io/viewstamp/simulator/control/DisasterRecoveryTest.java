@@ -74,37 +74,7 @@ class DisasterRecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"30000, 60000", "120000, 120000", "3600000, 60000"})
-    void forcedRecoveryDelaysEphemeralKeysAndChosenSessionIds(long ttlMillis, long expectedDelayMillis) {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
-        long oldGroupId =
-                cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
-        assertThat(tryPutEphemeralKey(cluster, oldGroupId, ttlMillis)).isTrue();
-        cluster.runForMillis(1_000);
-        cluster.getNode("n1").restartEmpty();
-        cluster.getNode("n2").restartEmpty();
-        cluster.runForMillis(10_000);
-        Command.Builder openChosenId = Command.newBuilder()
-                .setOpenSession(OpenSessionRequest.newBuilder().setSessionId(7).setTtlMillis(1_000));
-
-        long groupId =
-                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
-
-        for (long stepMillis : new long[] {expectedDelayMillis - 3_000, 6_000}) {
-            assertThat(tryPutEphemeralKey(cluster, groupId, 1_000)).isFalse();
-            assertThat(cluster.callGroup(groupId, Requests.write(openChosenId))
-                            .getFailure()
-                            .getMessage())
-                    .contains("grant_delay_millis=" + expectedDelayMillis);
-            cluster.runForMillis(stepMillis);
-        }
-        assertThat(tryPutEphemeralKey(cluster, groupId, 1_000)).isTrue();
-        assertThat(cluster.callGroup(groupId, Requests.write(openChosenId)).hasFailure())
-                .isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"30000, 30000", "120000, 120000", "3600000, 60000"})
+    @CsvSource({"30000, 30000", "120000, 120000"})
     void deletionWaitsForEphemeralKeysAndItsWatchesCannotResume(long ttlMillis, long expectedWaitMillis) {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         long oldGroupId =
@@ -281,8 +251,11 @@ class DisasterRecoveryTest {
             finish.getFinishRestoreBuilder()
                     .getSourceBuilder()
                     .setClusterId(cluster.getStatus("n1").getClusterId())
-                    .setNamespace("orders");
+                    .setNamespace("orders")
+                    .setGroupId(groupId);
             cluster.run("n3", finish);
+            // Only the first restore is exempt from the delay of grants.
+            cluster.runForMillis(round == 0 ? 0 : Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
 
             assertThat(cluster.getValues(restoredId, "key")).containsExactly("value");
             assertThat(cluster.callGroup(restoredId, Requests.putFenced(backedUpToken))
@@ -308,9 +281,9 @@ class DisasterRecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, default, 0, 60000", "true, orders, 60000, 60000", "false, default, 120000, 120000"})
+    @CsvSource({"false, default, 0, 60000", "true, orders, 60000, 60000", "false, default, 120000, 60000"})
     void restoreDelaysGrantsIfTheDeletedNamespaceIsNotTheSourceOfTheBackup(
-            boolean isSameCluster, String sourceNamespace, long successorDelayMillis, long expectedDelayMillis) {
+            boolean isSameCluster, String sourceNamespace, long knownTtlMillis, long expectedDelayMillis) {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         cluster.run("n1", Requests.delete("default"));
         long groupId = startRestore(cluster, "default");
@@ -319,7 +292,7 @@ class DisasterRecoveryTest {
                 .getSourceBuilder()
                 .setClusterId(cluster.getStatus("n1").getClusterId() + (isSameCluster ? 0 : 1))
                 .setNamespace(sourceNamespace)
-                .setSuccessorDelayMillis(successorDelayMillis);
+                .setLongestTtlMillis(knownTtlMillis);
 
         cluster.run("n1", finish);
 

@@ -58,7 +58,7 @@ class VersionSkewTest {
         for (AdminRequest.Builder request :
                 List.of(Requests.delete("default"), Requests.startRestore("copy"), Requests.forceRecovery("orders"))) {
             assertThat(cluster.runExpectingFailure(node, request, FailureCode.FAILED_PRECONDITION))
-                    .contains(outdatedNodes, "feature_level below 3", "node remove");
+                    .contains(outdatedNodes, "feature_level below 4", "node remove");
         }
     }
 
@@ -112,11 +112,13 @@ class VersionSkewTest {
         cluster.run("n5", Requests.transferPrimary("_catalog", primary));
         cluster.runForMillis(10_000);
 
-        assertReplacementsAreRefused(primary.equals(currentNode) ? previousNode : currentNode, "[n1]");
+        assertReplacementsAreRefused(
+                primary.equals(currentNode) ? previousNode : currentNode, "[n1, n2, " + previousNode + "]");
 
         cluster.put(groupId, "key", "new");
         assertThat(cluster.getStatus("n2", "orders").getFeatureLevel()).isLessThan(FeatureLevel.CURRENT);
-        restartWithLevel(FeatureLevel.CURRENT, "n1");
+        restartWithLevel(FeatureLevel.CURRENT, "n1", "n2", previousNode);
+        cluster.waitUntilHealthy("default", "orders");
         cluster.run("n5", Requests.delete("default"));
         assertThat(cluster.getValues(groupId, "key")).containsExactly("new");
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.viewstamp.client.LockWait;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.Transaction;
@@ -499,12 +500,12 @@ class EtcdProtocolTest {
     }
 
     @Test
-    void leaseWaitsForGrantDelayUntilItsDeadline(@TempDir Path directory) throws IOException {
+    void leaseWaitsForARunningLockWaitUntilItsDeadline(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("backup");
         try (OutputStream output = Files.newOutputStream(file)) {
             cluster.getAdmin().backupNamespace(namespace, output, _ -> {});
         }
-        cluster.getAdmin().restoreNamespace("restored", 3, file, _ -> {});
+        cluster.getAdmin().restoreNamespace("restored", 3, file, LockWait.of(Duration.ofMinutes(10)), _ -> {});
         try (EtcdClient restored = new EtcdClient(clientNode.getEtcdAddress(), "restored")) {
             CompletableFuture<Status> lock = restored.startCall(EtcdMethods.LOCK, createLockRequest(0), 1)
                     .status();
@@ -519,7 +520,7 @@ class EtcdProtocolTest {
                         EtcdMethods.LEASE_GRANT, Etcd.LeaseGrantRequest.getDefaultInstance(), Duration.ofSeconds(3));
                 hasStalled = measureLongestWriteMillis(restored, startNanos, grant) >= 250;
             } while (hasStalled && isTimeout(catchThrowable(grant::join)) && ++attemptCount < 3);
-            assertThatThrownBy(grant::join).hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
+            assertThatThrownBy(grant::join).hasMessageContainingAll("UNAVAILABLE", "a lock wait of 600s");
             assertThat(lock).isNotDone();
         }
     }

@@ -17,6 +17,7 @@ import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -26,6 +27,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SetLockWaitRequest;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
 import java.io.IOException;
@@ -80,6 +82,14 @@ class AuthorizationTest extends SecuredClusterFixture {
                 ShardSetAdmin shardSet = client.getNamespace("orders").getShardSetAdmin("loads");
                 assertFailure(() -> shardSet.resize(4), FailureCode.PERMISSION_DENIED, "admin");
                 assertFailure(() -> shardSet.evictWorker("worker"), FailureCode.PERMISSION_DENIED, "admin");
+                Command statement = Command.newBuilder()
+                        .setSetLockWait(SetLockWaitRequest.getDefaultInstance())
+                        .build();
+                assertThatThrownBy(() -> client.getNamespace("orders")
+                                .getRaw()
+                                .execute(statement)
+                                .join())
+                        .hasMessageContaining("no admin right");
             }
             admin.getNamespace("orders").getShardSetAdmin("loads").resize(3);
             Namespace readable = reader.getNamespace("orders");

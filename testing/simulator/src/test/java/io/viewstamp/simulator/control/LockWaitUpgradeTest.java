@@ -1,0 +1,89 @@
+package io.viewstamp.simulator.control;
+
+import static io.viewstamp.simulator.control.LockClient.createStatement;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.simulator.runtime.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No replacement of a namespace proceeds while a node or group could ignore a stated wait for locks. */
+class LockWaitUpgradeTest {
+    private static final BackupSource SOURCE = BackupSource.getDefaultInstance();
+
+    @ParameterizedTest
+    @CsvSource({"n1, n1", "n1, n2", "n2, n1"})
+    void replacementsAreRefusedUntilTheLastNodeIsUpgraded(String outdatedNode, String catalogPrimary) {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, outdatedNode);
+        LockClient client = new LockClient(cluster);
+        cluster.run("n3", Requests.transferPrimary("_catalog", catalogPrimary));
+        long groupId = cluster.run("n3", Requests.create("orders")).getRoute().getGroupId();
+
+        for (AdminRequest.Builder request :
+                List.of(Requests.delete("orders"), Requests.startRestore("copy"), Requests.forceRecovery("orders"))) {
+            assertThat(cluster.runExpectingFailure("n3", request, FailureCode.FAILED_PRECONDITION))
+                    .contains("[" + outdatedNode + "]", "feature_level below 4");
+        }
+        client.requireLock(groupId, 20_000);
+        long lockMillis = cluster.getNowMillis();
+
+        cluster.getNode(outdatedNode).setFeatureLevel(FeatureLevel.CURRENT);
+        cluster.getNode(outdatedNode).kill();
+        cluster.getNode(outdatedNode).start();
+        cluster.waitUntilHealthy("default", "orders");
+        cluster.waitUntil(
+                "the catalog has the current level",
+                () -> cluster.getStatus("n3").getCatalog().getFeatureLevel() == FeatureLevel.CURRENT);
+        client.delete(Requests.delete("orders"));
+        assertThat(cluster.getNowMillis() - lockMillis).isGreaterThan(20_000);
+        client.assertWait(
+                client.activate(client.startRestore("copy", SOURCE).setLockWait(createStatement(5_000))), 5_000);
+    }
+
+    @Test
+    void restoreIsRefusedWhileABrokenLinkKeepsTheNewGroupBelowItsLevel() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
+        LockClient client = new LockClient(cluster);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        breakLink(cluster, "n4", "n5");
+        AdminRequest.Builder restore = client.startRestore("orders", SOURCE, "n4", "n5", "n1");
+
+        assertThat(cluster.runExpectingFailure("n1", restore, FailureCode.FAILED_PRECONDITION))
+                .contains("cannot enforce a lock wait");
+
+        assertThat(cluster.resolve("n1", "orders").hasRoute()).isFalse();
+        cluster.runForMillis(40_000);
+        client.assertUnstated(client.activate(restore), "orders", 0);
+    }
+
+    @Test
+    void deletionIsRefusedWhileTheCatalogIsBelowItsLevel() {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n3");
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n1"));
+        cluster.getNode("n3").setFeatureLevel(FeatureLevel.CURRENT);
+        breakLink(cluster, "n3", "n1");
+        assertThat(cluster.getStatus("n2").getCatalog().getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+
+        assertThat(cluster.runExpectingFailure(
+                        "n2", Requests.delete("default").setTimeoutMillis(5_000), FailureCode.UNAVAILABLE))
+                .contains("the catalog has 3");
+
+        cluster.runForMillis(45_000);
+        cluster.run("n2", Requests.delete("default"));
+    }
+
+    /** For 40 s, and restarts {@code node}, so that it has no handshake with {@code peer}. */
+    private static void breakLink(ScriptedCluster cluster, String node, String peer) {
+        cluster.network.blockLink(node, peer, 40 * Scheduler.SECOND);
+        cluster.network.blockLink(peer, node, 40 * Scheduler.SECOND);
+        cluster.getNode(node).kill();
+        cluster.getNode(node).start();
+        cluster.runForMillis(10_000);
+    }
+}
