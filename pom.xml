@@ -316,6 +316,11 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <!-- A module runs one test class per 8 cores, and at least one. -->
             <forkCount>0.125C</forkCount>
+            <!-- With viewstamp-test-support on the class path, a leaked Netty buffer fails its test class. -->
+            <systemPropertyVariables>
+              <io.netty.customResourceLeakDetector>io.viewstamp.testsupport.RecordingLeakDetector</io.netty.customResourceLeakDetector>
+              <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -21,5 +21,10 @@
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-history</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

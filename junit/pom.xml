@@ -34,6 +34,11 @@
       <artifactId>viewstamp-cli</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -37,5 +37,10 @@
       <classifier>linux-aarch_64</classifier>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>viewstamp-test-support</artifactId>
-  <description>JUnit annotations for the tests of all modules</description>
+  <description>JUnit extensions for the tests of all modules</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -21,6 +21,12 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+    <!-- Only the tests of a module that has Netty itself load RecordingLeakDetector. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-common</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.viewstamp.security;
 
+import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -43,6 +44,7 @@ class TlsProvidersTest {
     private static Credential trusted;
     private static Credential foreign;
 
+    private final List<Endpoint> endpoints = new ArrayList<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final HandshakeScheduler scheduler = new HandshakeScheduler(tasks::add, () -> 0, Integer.MAX_VALUE);
 
@@ -64,6 +66,7 @@ class TlsProvidersTest {
         final SslHandler handler;
 
         Endpoint(SslContextBuilder builder) throws SSLException {
+            endpoints.add(this);
             SslContext context = builder.build();
             // As with a socket, a close does not remove the handlers at once.
             channel.pipeline().addLast(new ChannelOutboundHandlerAdapter() {
@@ -94,6 +97,15 @@ class TlsProvidersTest {
                 tasks.remove().run();
                 channel.runPendingTasks();
             }
+        }
+    }
+
+    @AfterEach
+    void releaseBuffers() {
+        for (Endpoint endpoint : endpoints) {
+            endpoint.channel.pipeline().remove(endpoint.handler);
+            endpoint.channel.releaseInbound();
+            endpoint.channel.releaseOutbound();
         }
     }
 
