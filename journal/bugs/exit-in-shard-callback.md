@@ -13,3 +13,5 @@ and a leave or the asynchronous close of a session fails with an unknown outcome
 `System.exit` is an ordinary hung callback.
 
 **Test.** `ExitInCallbackTest` failed without the fix.
+
+**Replaced** by [a close that stops waiting for any hung callback](../decisions/shard-callbacks.md). The test is unchanged.

@@ -1,7 +1,7 @@
 # Futures wait behind callbacks that block in I/O
 
-**Still open.** The fix below and its tests were reverted, because it [cost a client its shards](io-stall-starts-future-threads.md).
-`FutureExecutorTest.taskRunsWhileManyCallbacksBlockInIo` is an expected failure again.
+**Fixed from Java 21;** see the last section. The first fix below and its tests were reverted, because it [cost a client its shards](io-stall-starts-future-threads.md).
+`FutureExecutorTest.taskRunsWhileManyCallbacksBlockInIo` was an expected failure again in 0.3.0.
 
 **Found by** a model that measured the cost of [an earlier fix](futures-start-thousands-of-threads.md).
 
@@ -32,3 +32,18 @@ Measured with a client and three nodes on the same four cores. In the last two c
 
 The limit of 256 passed the case that undid the first attempt (300 threads, no loss, one run), but still exchanges late futures for lost shards. With 128 the wait remains, and so presumably does
 the risk on fewer cores. A callback that has started cannot be held back when its I/O ends, so only the application can choose the thread count, with a `callbackExecutor`.
+
+## Virtual threads
+
+The argument that a started callback cannot be held back is true only of platform threads. A virtual thread gives up its carrier while it blocks, and needs one of as many carriers as there are cores to go on.
+So the pool need not tell a callback that blocks from one that will compute.
+
+Once a task has been queued for 100 ms, virtual threads drain the queue. Running every callback on one was rejected: on a single core, one callback that never stops computing would stop all futures.
+The eight platform threads therefore stay, and still grow by one for each 100 ms without progress. A virtual thread takes its task only once it runs, so occupied or pinned carriers strand nothing.
+
+Java 17 has no virtual threads, and there the argument holds. It keeps the count of waiting workers, which is the only remaining use of thread states: without it, 200 callbacks that wait in `join()` would delay others by 20 s.
+The guarantees state that limit.
+
+**Cost.** Under overload, callbacks run with unbounded concurrency, and share the carriers with the application's virtual threads.
+
+**Tests.** `FutureExecutorTest`: 700 callbacks that block in I/O, and 2,000 blocked ones on fewer than 300 platform threads.

@@ -30,3 +30,5 @@ These alternatives were examined, and none was built:
 | A counter in the catalog | Correct, but no worker with an instance id could start while the catalog is down. |
 
 Until then, a successor avoids the bug by first joining a set in a namespace where its predecessor has one.
+
+**Fixed from feature level 4** by [a number from the catalog, with a fallback that needs no clock](../decisions/process-order.md).
