@@ -39,13 +39,16 @@ The first version had no rule 2, because a standby may have an older session tha
 but nobody told the second process to exit. Refusing the joining process instead would stop both if each held one set. With rule 2, such a standby loses if either process has no number;
 it is then the older process by the only evidence there is.
 
+The first version also kept one identity for the life of a client. `ShardsTest` failed, as it [had once before](../bugs/predecessor-wins-second-set.md): a long-lived client could not take over an id
+that it had used in an unrelated set, which the manual of 0.3.0 allows. So an identity ends when its client has left all its sets in order, except for a return to one of those sets.
+
 ## Cost
 
 - One write in the catalog per process and instance id, before its first join. During an outage of the catalog that join waits 1 s.
 - Four numbers per worker in the state.
 - A successor waits for its predecessor to leave if one of them has no number and the predecessor has no set in the successor's first namespace. The guarantees list this limit.
 - Three processes, of which exactly one has no number, can be ordered in a cycle if one is a standby. This is from reading, not from a test.
-- A client's order is fixed for its life. Before, a refused join did not count, and an orderly leave let the next set count as a first join.
+- A refused join now counts as the first one.
 
 ## Nodes and clients of 0.3.0
 

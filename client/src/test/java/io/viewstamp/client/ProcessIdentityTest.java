@@ -30,7 +30,6 @@ class ProcessIdentityTest extends ScriptedTest implements ShardListener {
 
     enum Outcome {
         ACCEPTED,
-        LEFT,
         CANCELLED,
         REFUSED,
         SESSION_ENDED,
@@ -82,10 +81,6 @@ class ProcessIdentityTest extends ScriptedTest implements ShardListener {
         Exchange first = sendJoin("s");
         switch (outcome) {
             case ACCEPTED -> acceptJoin(first);
-            case LEFT -> {
-                acceptJoin(first);
-                assertThat(getValue(joined).leaveAsync()).isNotDone();
-            }
             case CANCELLED -> {
                 joined.cancel(false);
                 acceptJoin(first);
@@ -106,6 +101,42 @@ class ProcessIdentityTest extends ScriptedTest implements ShardListener {
                 .as("a node of 0.3.0 would not take it for a first join")
                 .isTrue();
         assertThat(second.getStartMicros()).isEqualTo(getRequest(first).getStartMicros());
+    }
+
+    @Test
+    void clientThatHasLeftAllItsSetsIsANewProcessOnlyInANewSet() {
+        acceptJoin(sendJoin("s"));
+        ShardMembership first = getValue(joined);
+        acceptJoin(sendJoin("t"));
+        leaveSet(getValue(joined));
+        Exchange beforeLastLeave = sendJoin("u");
+        acceptJoin(beforeLastLeave);
+        leaveSet(getValue(joined));
+        leaveSet(first);
+
+        Exchange newSet = sendJoin("new");
+        acceptJoin(newSet);
+        leaveSet(getValue(joined));
+
+        assertThat(getRequest(beforeLastLeave).getProcess().getNumber()).isOne();
+        assertThat(getRequest(newSet).getProcess().getNumber()).isEqualTo(2);
+        assertThat(getRequest(sendJoin("s")).getProcess().getNumber()).isOne();
+    }
+
+    @Test
+    void leaveAfterTheEndOfTheSessionStartsNoNewProcess() {
+        acceptJoin(sendJoin("s"));
+        a.take(Request.BodyCase.WATCH_GRANTS).reject(FailureCode.SESSION_NOT_FOUND);
+        leaveSet(getValue(joined));
+        session = cluster.openSession(namespace, 9000);
+
+        assertThat(getRequest(sendJoin("new")).getProcess().getNumber()).isOne();
+    }
+
+    private void leaveSet(ShardMembership membership) {
+        CompletableFuture<Void> left = membership.leaveAsync();
+        a.takeWrites().forEach(leave -> leave.respondWithRevision(11));
+        assertThat(left).isCompleted();
     }
 
     @Test

@@ -103,7 +103,9 @@ class TlsProvidersTest {
     @AfterEach
     void releaseBuffers() {
         for (Endpoint endpoint : endpoints) {
-            endpoint.channel.pipeline().remove(endpoint.handler);
+if (endpoint.channel.pipeline().context(endpoint.handler) != null) {
+endpoint.channel.pipeline().remove(endpoint.handler);
+}
             endpoint.channel.releaseInbound();
             endpoint.channel.releaseOutbound();
         }

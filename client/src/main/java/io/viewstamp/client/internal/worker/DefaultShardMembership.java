@@ -233,7 +233,7 @@ final class DefaultShardMembership implements ShardMembership {
 
     Signal joinAfter(@Nullable DefaultShardMembership previous) {
         if (!join.getInstanceId().isEmpty()) {
-            process = registry.getOrCreateProcessRecord(join.getInstanceId(), session);
+            process = registry.selectProcessRecord(join.getInstanceId(), setId, session);
         }
         if (previous == null) {
             sendJoinWithIdentity();
@@ -255,7 +255,15 @@ final class DefaultShardMembership implements ShardMembership {
         return joined;
     }
 
+    /** Undoes a join whose future has failed, which is not an orderly leave. */
+    void abandonJoin() {
+        leaveWithReason(LossReason.RESIGNED);
+    }
+
     Signal startLeave() {
+        if (process != null && info != null && !leaving && session.findExpiryReason() == null) {
+            process.recordOrderlyLeave(setId);
+        }
         leaveWithReason(LossReason.RESIGNED);
         return left;
     }

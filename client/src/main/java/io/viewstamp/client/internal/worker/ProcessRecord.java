@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What the joins of one client with one instance id tell a set, so that it can order this process and another. It is
- * created by the first join and lasts as long as the client. Confined to the loop.
+ * created by the first join, and serves further sets until it has left all its sets in order. Confined to the loop.
  */
 final class ProcessRecord {
     /** Bounds how long an outage of the catalog delays the first join. */
@@ -39,8 +39,12 @@ final class ProcessRecord {
     /** By namespace. */
     private final Map<String, Long> incarnations = new HashMap<>(2);
 
-    // These three serve only nodes and clients of 0.3.0, which know no identity.
     private final Set<ShardRegistry.SetId> joinedSets = new HashSet<>(2);
+
+    /** The sets whose last join was not followed by an orderly leave. A failed or replaced join stays here. */
+    private final Set<ShardRegistry.SetId> activeSets = new HashSet<>(2);
+
+    // These two serve only nodes and clients of 0.3.0, which know no identity.
     private long startMicros;
     private boolean hasSentJoin;
 
@@ -57,6 +61,22 @@ final class ProcessRecord {
     /** Fires when the process has its number, or is certain to have none. No join may be sent earlier. */
     Signal getNumberSettled() {
         return numberSettled;
+    }
+
+    boolean hasJoined(ShardRegistry.SetId setId) {
+        return joinedSets.contains(setId);
+    }
+
+    boolean hasLeftAllSets() {
+        return activeSets.isEmpty();
+    }
+
+    void recordJoinStart(ShardRegistry.SetId setId) {
+        activeSets.add(setId);
+    }
+
+    void recordOrderlyLeave(ShardRegistry.SetId setId) {
+        activeSets.remove(setId);
     }
 
     JoinShardSetRequest addIdentity(JoinShardSetRequest join, String namespace) {
@@ -90,7 +110,7 @@ final class ProcessRecord {
             DefaultSession session, ShardRegistry.SetId setId, Failure failure, Consumer<Boolean> onResult) {
         if (failure.getCode() != FailureCode.ALREADY_EXISTS) {
             onResult.accept(failure.getCode() == FailureCode.INSTANCE_REPLACED);
-        } else if (joinedSets.contains(setId)) {
+        } else if (hasJoined(setId)) {
             onResult.accept(true);
         } else {
             Request.Builder request = Request.newBuilder()

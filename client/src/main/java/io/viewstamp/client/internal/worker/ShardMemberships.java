@@ -50,7 +50,7 @@ public final class ShardMemberships implements SessionShards {
         });
         ClientFuture<ShardMembership> future =
                 (ClientFuture<ShardMembership>) joined.<ShardMembership>thenApply(unused -> membership);
-        future.runOnFailure(() -> session.getContext().runOnLoop(membership::startLeave));
+        future.runOnFailure(() -> session.getContext().runOnLoop(membership::abandonJoin));
         return future;
     }
 

@@ -53,8 +53,8 @@ public final class ShardRegistry {
     private final AtomicLong lastCallbackReturnNanos = new AtomicLong();
     private long nextHangLogNanos;
 
-    /** By instance id. */
-    private final Map<String, ProcessRecord> processRecords = new HashMap<>();
+    /** By instance id, with the most recently used record last. */
+    private final Map<String, List<ProcessRecord>> processRecords = new HashMap<>();
 
     /** See {@link HandoffWarmUp}. */
     boolean isWarmedUp;
@@ -63,8 +63,16 @@ public final class ShardRegistry {
         this.context = context;
     }
 
-    ProcessRecord getOrCreateProcessRecord(String instanceId, DefaultSession joiningSession) {
-        return processRecords.computeIfAbsent(instanceId, key -> new ProcessRecord(joiningSession));
+    /** Returns the identity for a join. A set that was joined before gets the same one, so that its successor stays. */
+    ProcessRecord selectProcessRecord(String instanceId, SetId setId, DefaultSession joiningSession) {
+        List<ProcessRecord> records = processRecords.computeIfAbsent(instanceId, key -> new ArrayList<>(1));
+        ProcessRecord latest = records.isEmpty() ? null : records.get(records.size() - 1);
+        ProcessRecord selected = records.stream().filter(record -> record.hasJoined(setId)).findFirst()
+                .orElseGet(() -> latest == null || latest.hasLeftAllSets() ? new ProcessRecord(joiningSession) : latest);
+        records.remove(selected);
+        records.add(selected);
+        selected.recordJoinStart(setId);
+        return selected;
     }
 
     /** Returns the queue for the callbacks of {@code shard}, which is kept until a matching {@link #releaseQueue}. */

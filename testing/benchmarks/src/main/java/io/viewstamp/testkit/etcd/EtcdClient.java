@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.etcd;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -40,6 +42,9 @@ public final class EtcdClient implements AutoCloseable {
     private final EtcdConnection connection;
     private final Map<String, String> headers;
 
+    /** The open calls of {@link #startCall} on this connection, which may have unread responses. */
+    private final Set<ClientCall<?, ?>> limitedCalls;
+
     /** Runs on an event loop that such clients share. An empty {@code namespace} sends no header. */
     public EtcdClient(String endpoint, String namespace) {
         this(endpoint, namespace, _ -> {});
@@ -53,10 +58,11 @@ public final class EtcdClient implements AutoCloseable {
         this(
                 loop,
                 new EtcdConnection(endpoint, loop.next(), settings),
-                namespace.isEmpty() ? Map.of() : Map.of(EtcdConnection.NAMESPACE_HEADER, namespace));
+                namespace.isEmpty() ? Map.of() : Map.of(EtcdConnection.NAMESPACE_HEADER, namespace), ConcurrentHashMap.newKeySet());
     }
 
-    private EtcdClient(EventLoopGroup loop, EtcdConnection connection, Map<String, String> headers) {
+    private EtcdClient(EventLoopGroup loop, EtcdConnection connection, Map<String, String> headers, Set<ClientCall<?, ?>> limitedCalls) {
+this.limitedCalls = limitedCalls;
         this.loop = loop;
         this.connection = connection;
         this.headers = headers;
@@ -75,7 +81,7 @@ public final class EtcdClient implements AutoCloseable {
     public EtcdClient withHeader(String name, String value) {
         Map<String, String> extended = new HashMap<>(headers);
         extended.put(name, value);
-        return new EtcdClient(loop, connection, extended);
+        return new EtcdClient(loop, connection, extended, limitedCalls);
     }
 
     public EtcdClient withNamespace(String namespace) {
@@ -152,6 +158,8 @@ public final class EtcdClient implements AutoCloseable {
             // The cause has the trailers.
             result.status.complete(end.getStatus().withCause(end));
         });
+        limitedCalls.add(call);
+        var _ = result.status.thenRun(() -> limitedCalls.remove(call));
         if (responseCount > 0) {
             call.request(responseCount);
         }
@@ -170,6 +178,8 @@ public final class EtcdClient implements AutoCloseable {
 
     @Override
     public void close() {
+        // gRPC never releases the unread responses of a stream that the node has ended.
+        limitedCalls.forEach(call -> call.request(Integer.MAX_VALUE));
         connection.close();
         if (!loop.equals(SHARED_LOOP)) {
             loop.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
