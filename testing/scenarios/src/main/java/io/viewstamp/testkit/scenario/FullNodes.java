@@ -199,7 +199,7 @@ final class FullNodes implements Scenario {
         String value = "x".repeat(VALUE_BYTES[NAMESPACES.indexOf(namespace.getName()) % VALUE_BYTES.length]);
         int keyCount = 0;
         while (true) {
-            CompletableFuture<?>[] puts = new CompletableFuture<?>[BATCH_BYTES / value.length()];
+            CompletableFuture<?>[] puts = new CompletableFuture<?>[Math.ceilDiv(BATCH_BYTES, value.length())];
             for (int index = 0; index < puts.length; index++) {
                 puts[index] = namespace
                         .putAsync("k" + keyCount++, value)
