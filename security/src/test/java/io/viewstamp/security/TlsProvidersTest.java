@@ -1,6 +1,5 @@
 package io.viewstamp.security;
 
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,9 +103,9 @@ class TlsProvidersTest {
     @AfterEach
     void releaseBuffers() {
         for (Endpoint endpoint : endpoints) {
-if (endpoint.channel.pipeline().context(endpoint.handler) != null) {
-endpoint.channel.pipeline().remove(endpoint.handler);
-}
+            if (endpoint.channel.pipeline().context(endpoint.handler) != null) {
+                endpoint.channel.pipeline().remove(endpoint.handler);
+            }
             endpoint.channel.releaseInbound();
             endpoint.channel.releaseOutbound();
         }

@@ -67,8 +67,11 @@ public final class ShardRegistry {
     ProcessRecord selectProcessRecord(String instanceId, SetId setId, DefaultSession joiningSession) {
         List<ProcessRecord> records = processRecords.computeIfAbsent(instanceId, key -> new ArrayList<>(1));
         ProcessRecord latest = records.isEmpty() ? null : records.get(records.size() - 1);
-        ProcessRecord selected = records.stream().filter(record -> record.hasJoined(setId)).findFirst()
-                .orElseGet(() -> latest == null || latest.hasLeftAllSets() ? new ProcessRecord(joiningSession) : latest);
+        ProcessRecord selected = records.stream()
+                .filter(record -> record.hasJoined(setId))
+                .findFirst()
+                .orElseGet(
+                        () -> latest == null || latest.hasLeftAllSets() ? new ProcessRecord(joiningSession) : latest);
         records.remove(selected);
         records.add(selected);
         selected.recordJoinStart(setId);

@@ -1,7 +1,5 @@
 package io.viewstamp.testkit.etcd;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -18,8 +16,10 @@ import io.viewstamp.etcd.proto.Etcd;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +58,16 @@ public final class EtcdClient implements AutoCloseable {
         this(
                 loop,
                 new EtcdConnection(endpoint, loop.next(), settings),
-                namespace.isEmpty() ? Map.of() : Map.of(EtcdConnection.NAMESPACE_HEADER, namespace), ConcurrentHashMap.newKeySet());
+                namespace.isEmpty() ? Map.of() : Map.of(EtcdConnection.NAMESPACE_HEADER, namespace),
+                ConcurrentHashMap.newKeySet());
     }
 
-    private EtcdClient(EventLoopGroup loop, EtcdConnection connection, Map<String, String> headers, Set<ClientCall<?, ?>> limitedCalls) {
-this.limitedCalls = limitedCalls;
+    private EtcdClient(
+            EventLoopGroup loop,
+            EtcdConnection connection,
+            Map<String, String> headers,
+            Set<ClientCall<?, ?>> limitedCalls) {
+        this.limitedCalls = limitedCalls;
         this.loop = loop;
         this.connection = connection;
         this.headers = headers;
