@@ -17,3 +17,7 @@
 ## Still open
 
 After three conflicts, a late release deletes a key that was detached since, if 512 other detachments followed (`contendedReleaseKeepsAKeyWhoseDetachmentWasEvicted`, expected to fail).
+
+## Later
+
+[Release tickets](../decisions/release-tickets.md) replaced this guard in 0.4.0. The cases above are fixed, or are [assumptions about the client](../decisions/etcd-client-assumptions.md).

@@ -18,3 +18,7 @@ After a conflict a release ignores plain puts (`pendingReleaseKeepsAKeyThatAPlai
 
 **Failed attempt.** Counting them in every attempt, and delaying them like other acquisitions, made that test pass. But `frequentWritesOfALockKeyHoldUpNoCall` then failed after 7 s of conflicts.
 It requires a release to succeed although a put is acknowledged during each of its PINGs, and the primary cannot tell whether the client has given up since.
+
+## Later
+
+[Release tickets](../decisions/release-tickets.md) replaced this guard in 0.4.0. The cases above are fixed, or are [assumptions about the client](../decisions/etcd-client-assumptions.md).

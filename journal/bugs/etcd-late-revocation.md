@@ -32,3 +32,7 @@ log the Go recipe's repeated acquisition as a write of the key. As a member it i
 this last part, because the suite runs no released build. The case ends with the upgrade.
 
 A LeaseRevoke after three conflicts had no guard until a [later fix](etcd-late-release-of-any-lock.md).
+
+## Later
+
+[Release tickets](../decisions/release-tickets.md) replaced this guard in 0.4.0. The cases above are fixed, or are [assumptions about the client](../decisions/etcd-client-assumptions.md).

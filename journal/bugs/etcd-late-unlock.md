@@ -38,3 +38,7 @@ So it is deleted in the first too. Only the request could differ, and its one fi
 `releaseThatIsAbandonedWithoutCancellationKeepsTheNextAcquisition` and `abandonedReleaseKeepsTheAcquisitionOfARepeatedLock` are expected to fail.
 
 **Cost.** One read and one round trip to the client for each of these calls.
+
+## Later
+
+[Release tickets](../decisions/release-tickets.md) replaced this guard in 0.4.0. The cases above are fixed, or are [assumptions about the client](../decisions/etcd-client-assumptions.md).

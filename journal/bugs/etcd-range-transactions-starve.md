@@ -19,3 +19,7 @@ In one run of each of the tester's scripts, all 400 calls succeeded in 1.2 s, no
 ## Still open
 
 The attempt after two conflicts can apply late and delete a later lock (`EtcdFaultTest.pendingRangeDeletionKeepsALaterLockAfterTwoConflicts`, expected to fail).
+
+## Later
+
+[Release tickets](../decisions/release-tickets.md) replaced this guard in 0.4.0. The cases above are fixed, or are [assumptions about the client](../decisions/etcd-client-assumptions.md).

@@ -27,3 +27,7 @@ Each of these tests fails without its change.
 An attempt to create a key with the lease that it has is an acquisition of that key, and must fence its release. 32 threads that contend for four keys with one lease, at a round-trip time of 30 ms,
 made 29 and 38 releases in 5 s; the tester measured 324 on 0.2.0 and 405 on etcd. Transactions that request delays are exempt from each other's, or they could block each other, so they can still starve a release
 (`delayProtectsAReleaseFromAnotherContendedTransaction`, expected to fail).
+
+## Later
+
+[Release tickets](../decisions/release-tickets.md) replaced this guard in 0.4.0. The cases above are fixed, or are [assumptions about the client](../decisions/etcd-client-assumptions.md).

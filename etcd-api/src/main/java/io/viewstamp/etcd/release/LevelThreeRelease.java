@@ -1,7 +1,6 @@
 package io.viewstamp.etcd.release;
 
 import io.viewstamp.client.ViewstampException;
-import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.protocol.Command;
@@ -14,6 +13,7 @@ import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The release of 0.3.0, for a namespace that has no tickets because a node of 0.3.0 is still in the cluster. It reads the
@@ -32,15 +32,18 @@ final class LevelThreeRelease {
     private static final int MAX_RANGE_CONFLICT_COUNT = 2;
 
     private final Keyspace keyspace;
-    private final EtcdCall<?> call;
+
+    /** Starts a PING, and fails if the client has cancelled the call. */
+    private final Supplier<CompletableFuture<Boolean>> confirmation;
+
     private int conflictCount;
 
     /** From the last FENCED failure. */
     private long lastConfirmationNumber;
 
-    LevelThreeRelease(Keyspace keyspace, EtcdCall<?> call) {
+    LevelThreeRelease(Keyspace keyspace, Supplier<CompletableFuture<Boolean>> confirmation) {
         this.keyspace = keyspace;
-        this.call = call;
+        this.confirmation = confirmation;
     }
 
     CompletableFuture<CommandResult> attemptCommand(Command command) {
@@ -75,7 +78,8 @@ final class LevelThreeRelease {
                 .setMaxConfirmationNumber(lastConfirmationNumber)
                 .setCountsOverwrites(conflictCount == 0)
                 .setExemptsRanges(conflictCount >= MAX_RANGE_CONFLICT_COUNT);
-        return call.confirmNotCancelled()
+        return confirmation
+                .get()
                 .thenCompose(_ -> keyspace.executeOnce(command, extraFields))
                 .whenComplete((_, error) -> {
                     if (error != null

@@ -49,7 +49,7 @@ final class OrderedRelease {
         this.call = call;
         this.callContext = callContext;
         this.command = command;
-        levelThreeRelease = new LevelThreeRelease(keyspace, call);
+        levelThreeRelease = new LevelThreeRelease(keyspace, call::confirmNotCancelled);
         ticketRequest = AcquireTicketRequest.newBuilder()
                 .setRequestId(ThreadLocalRandom.current().nextLong())
                 .setCommand(command)
