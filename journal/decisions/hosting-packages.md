@@ -17,5 +17,5 @@ The objects still refer to each other in a cycle, through those interfaces. Each
 ## Checks
 
 The simulator gave the same trace hash before and after the split, for 400 seeds with 12,289 simulated seconds.
-
-
+Those runs took 62.8 and 62.9 s side by side. One pair of `capacity-single` runs at 30,000 operations/s used 0.68 and 1.38 server cores, with median latencies of 19 and 7 ms.
+The machine had a load average near 80, and the loops batch more as latency grows, so that pair shows nothing. The request path gained no allocation and no thread hop, but it has no clean measurement.

@@ -21,6 +21,8 @@ accepts level 2, as 0.3.0 does, so three releases can be scripted together (`Ver
 The catalog's primary applies the rule after it has recognized a repeated request, so a deletion that has begun is never reported as refused.
 If that primary runs 0.3.0, the node that forwards the request applies it. A request that meets only nodes of 0.3.0 behaves as in that release.
 
+The stated wait for locks has since made the rule stricter for namespaces: they are replaced only once all nodes have level 4. The recovery of the catalog still needs only level 3.
+
 The Java client refuses nodes below level 3 too. Its checks before `restore` and `force-recover` protected old clusters, and without them a new command would have been less safe there than the old one.
 
 ## What stays

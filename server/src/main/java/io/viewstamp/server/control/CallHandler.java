@@ -23,7 +23,7 @@ import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GroupSuspensions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +77,7 @@ final class CallHandler {
             }
             case CATALOG_REQUEST -> catalogHost.handle(call.getCatalogRequest()).thenApply(reply::mergeFrom);
             case SURVEY ->
-                ClusterSurvey.answer(context, dataPlane, call.getSurvey())
+                ClusterStatusQuery.answer(context, dataPlane, call.getSurvey())
                         .thenCombine(
                                 call.getSurvey().getGroupIdsCount() == 0
                                         ? setAsideReplicas.listReplicas()

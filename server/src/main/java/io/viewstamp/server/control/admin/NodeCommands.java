@@ -20,7 +20,7 @@ import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.rpc.NodeRpc;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
 import java.util.NavigableMap;
@@ -113,7 +113,7 @@ final class NodeCommands {
 
     /** A replaced replica holds its state until the new members have it. */
     private CompletableFuture<Empty> checkNoReplicas(String node) {
-        return ClusterSurvey.collect(context, List.of(node), Survey.newBuilder())
+        return ClusterStatusQuery.collect(context, List.of(node), Survey.newBuilder())
                 .thenApply(survey -> {
                     List<Long> groupIds = survey.getRunningReplicas(node).stream()
                             .map(ReplicaState::getGroupId)
@@ -130,7 +130,7 @@ final class NodeCommands {
     }
 
     /** Brings this node's gossip state up to date, and asks the other nodes whether they reach {@code node}. */
-    CompletableFuture<ClusterSurvey> surveyNode(String node, String operation) {
+    CompletableFuture<ClusterStatusQuery> surveyNode(String node, String operation) {
         return GossipExchange.pullFromMajority(
                 context, GossipExchange.createEmptySurvey().setSubjectNode(node), operation);
     }
@@ -140,7 +140,7 @@ final class NodeCommands {
      * quorum of the catalog suffices if {@code withoutMajority} is true. A replaced catalog can have a quorum too, and such a
      * removal confirms its groups, so only the operator can rule out a partition.
      */
-    CompletableFuture<ClusterSurvey> surveyForRemoval(String node, boolean withoutMajority) {
+    CompletableFuture<ClusterStatusQuery> surveyForRemoval(String node, boolean withoutMajority) {
         return GossipExchange.pullState(
                         context, GossipExchange.createEmptySurvey().setSubjectNode(node))
                 .thenCompose(survey -> {
@@ -164,7 +164,7 @@ final class NodeCommands {
                 });
     }
 
-    private ControlException createNoMajorityFailure(String node, ClusterSurvey survey) {
+    private ControlException createNoMajorityFailure(String node, ClusterStatusQuery survey) {
         List<String> absentNodes = context.getNodeNames().stream()
                 .filter(name -> !survey.hasReplied(name))
                 .toList();
@@ -198,7 +198,7 @@ final class NodeCommands {
                 });
     }
 
-    private CompletableFuture<ClusterSurvey> checkRemovable(String node, boolean withoutMajority) {
+    private CompletableFuture<ClusterStatusQuery> checkRemovable(String node, boolean withoutMajority) {
         return Futures.ignoreFailure(context.rpc().probeNode(node))
                 .thenCombine(surveyForRemoval(node, withoutMajority), (reply, survey) -> {
                     int groupCount = context.getGroupsOf(node).size();
@@ -264,7 +264,7 @@ final class NodeCommands {
                 .toList();
         Survey.Builder request = Survey.newBuilder().setSubjectNode(node);
         groups.forEach(group -> request.addGroupIds(group.groupId()));
-        return ClusterSurvey.collect(context, nodes, request).thenApply(survey -> {
+        return ClusterStatusQuery.collect(context, nodes, request).thenApply(survey -> {
             if (survey.hasReplied(node)) {
                 throw new ControlException(
                         FailureCode.FAILED_PRECONDITION,

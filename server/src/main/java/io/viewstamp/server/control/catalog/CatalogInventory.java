@@ -18,7 +18,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
 import io.viewstamp.server.control.status.StatusReporter;
 import java.util.Collection;
@@ -43,7 +43,7 @@ final class CatalogInventory {
     private final NamespaceLifecycle lifecycle;
     private final Consumer<String> deletionFinisher;
     private final Set<String> repliedNodes = new HashSet<>();
-    private CompletableFuture<ClusterSurvey> collection = completedFuture(new ClusterSurvey());
+    private CompletableFuture<ClusterStatusQuery> collection = completedFuture(new ClusterStatusQuery());
     private boolean complete;
 
     CatalogInventory(
@@ -140,7 +140,7 @@ final class CatalogInventory {
                 });
     }
 
-    private CompletableFuture<ClusterSurvey> collectGroups() {
+    private CompletableFuture<ClusterStatusQuery> collectGroups() {
         if (collection.isDone()) {
             collection = GossipExchange.pullState(context, Survey.newBuilder()).thenCompose(survey -> {
                 repliedNodes.addAll(survey.getReplies().keySet());
@@ -177,7 +177,7 @@ final class CatalogInventory {
     }
 
     /** Returns false if the group's state is not known yet. */
-    private CompletableFuture<Boolean> finishGroup(long groupId, ClusterSurvey survey) {
+    private CompletableFuture<Boolean> finishGroup(long groupId, ClusterStatusQuery survey) {
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         if (group == null) {
             return completedFuture(tryDeleteUnfinishedGroup(groupId, survey));
@@ -207,7 +207,7 @@ final class CatalogInventory {
     }
 
     /** A missing descriptor proves nothing, so the members must also show that the group has never served clients. */
-    private boolean tryDeleteUnfinishedGroup(long groupId, ClusterSurvey survey) {
+    private boolean tryDeleteUnfinishedGroup(long groupId, ClusterStatusQuery survey) {
         Collection<ReplicaState> replicas = survey.getReplicas(groupId).values();
         boolean unfinished = complete
                 && replicas.stream()

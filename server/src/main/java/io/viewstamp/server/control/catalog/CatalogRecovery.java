@@ -12,7 +12,7 @@ import io.viewstamp.server.control.cluster.GroupIds;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GroupHealth;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,7 @@ public final class CatalogRecovery {
      */
     public CompletableFuture<GroupDescriptor> recoverIfLost(long deadlineNanos) {
         GroupDescriptor catalog = context.requireCatalog();
-        return ClusterSurvey.collect(context, List.of(catalog.groupId())).thenCompose(survey -> {
+        return ClusterStatusQuery.collect(context, List.of(catalog.groupId())).thenCompose(survey -> {
             GroupHealth health = new GroupHealth(context, catalog, survey);
             if (health.isLost()) {
                 return recover(catalog.groupId(), deadlineNanos);
@@ -84,7 +84,7 @@ public final class CatalogRecovery {
         if (context.isCatalogChosen(generation)) {
             return completedFuture(catalog);
         }
-        return ClusterSurvey.collect(context, List.of(catalog.groupId()))
+        return ClusterStatusQuery.collect(context, List.of(catalog.groupId()))
                 .thenCompose(survey -> {
                     ForcedRecovery.checkNoPrimary(catalog, survey);
                     OutdatedNodes.requireNoUnsupportedNode(context, "a forced recovery");

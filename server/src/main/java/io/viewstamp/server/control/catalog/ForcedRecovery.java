@@ -22,7 +22,7 @@ import io.viewstamp.server.control.rpc.ControlProto.ExportKeys;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +102,7 @@ final class ForcedRecovery {
     }
 
     /** Fails if a replica in {@code survey} is the group's serving primary. */
-    static void checkNoPrimary(GroupDescriptor group, ClusterSurvey survey) {
+    static void checkNoPrimary(GroupDescriptor group, ClusterStatusQuery survey) {
         survey.getReplicas(group.groupId()).forEach((node, replica) -> {
             if (replica.getServing()) {
                 throw createServingFailure(group, node);
@@ -134,7 +134,7 @@ final class ForcedRecovery {
         OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
         GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
         return checkNotServing(context, oldGroup)
-                .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
+                .thenCompose(_ -> ClusterStatusQuery.collect(context, List.of(oldGroup.groupId())))
                 .thenCompose(survey -> {
                     inventory.checkReplaceable(oldGroup);
                     // A stalled member could not store the fence.
@@ -180,7 +180,7 @@ final class ForcedRecovery {
     }
 
     static CompletableFuture<SurvivingLog> findSurvivingLog(
-            ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey) {
         survey.requireNoStall(group.members());
         return findSurvivor(context, group, survey).thenApply(survivor -> describePosition(group, survivor));
     }
@@ -194,7 +194,7 @@ final class ForcedRecovery {
 
     /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
     private static CompletableFuture<Optional<Survivor>> findSurvivor(
-            ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey) {
         checkNoPrimary(group, survey);
         return checkAbsentMembers(context, group, survey)
                 .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
@@ -209,14 +209,14 @@ final class ForcedRecovery {
     }
 
     /** Fails if any node knows that a member without a reply in {@code survey} runs, because its log may be the best. */
-    static CompletableFuture<List<ClusterSurvey>> checkAbsentMembers(
-            ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+    static CompletableFuture<List<ClusterStatusQuery>> checkAbsentMembers(
+            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey) {
         List<String> observers = List.copyOf(survey.getReplies().keySet());
         return Futures.runAll(
                 group.members().stream()
                         .filter(member -> !survey.hasReplied(member))
                         .toList(),
-                member -> ClusterSurvey.collect(
+                member -> ClusterStatusQuery.collect(
                                 context,
                                 observers,
                                 GossipExchange.createEmptySurvey().setSubjectNode(member))
@@ -227,12 +227,12 @@ final class ForcedRecovery {
     }
 
     /** Fails unless {@code survey} describes the state of a survivor, or it is certain that there is none. */
-    static void checkSurvivorsKnown(ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+    static void checkSurvivorsKnown(ControlContext context, GroupDescriptor group, ClusterStatusQuery survey) {
         var _ = selectSurvivor(context, group, survey, SurvivingLogs.rankNodes(survey.getReplicas(group.groupId())));
     }
 
     private static Optional<Survivor> selectSurvivor(
-            ControlContext context, GroupDescriptor group, ClusterSurvey survey, List<String> rankedNodes) {
+            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey, List<String> rankedNodes) {
         Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
         for (String node : group.members()) {
             // An empty member reports a recovering replica, so this one may have a log that it cannot start.
@@ -290,7 +290,7 @@ final class ForcedRecovery {
                 .orElseGet(Futures::completeEmpty)
                 .thenCompose(_ -> lifecycle.awaitLockWaitSupport(started))
                 .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
-                .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
+                .thenCompose(_ -> ClusterStatusQuery.collect(context, List.of(oldGroup.groupId())))
                 .thenCompose(survey -> findSurvivor(context, oldGroup, survey))
                 .thenApply(latest -> {
                     if (!latest.map(Survivor::clearUnreplicatedValues)

@@ -53,7 +53,7 @@ public final class GroupStarter {
     }
 
     /** Like {@link #chooseMembers}, but fails with QUOTA_EXCEEDED if the replicas clearly do not fit. */
-    CompletableFuture<List<String>> chooseMembersWithRoom(String namespace, int replicaCount, long replicaBytes) {
+    CompletableFuture<List<String>> chooseMembersWithCapacity(String namespace, int replicaCount, long replicaBytes) {
         if (replicaBytes <= computeAttainableBytes(replicaCount)) {
             return completedFuture(chooseMembers(namespace, replicaCount, replicaBytes));
         }

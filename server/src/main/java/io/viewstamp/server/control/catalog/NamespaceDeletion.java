@@ -28,7 +28,7 @@ import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.rpc.Scheduler;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
 import io.viewstamp.server.control.status.GroupHealth;
 import java.util.ArrayList;
@@ -166,7 +166,7 @@ final class NamespaceDeletion {
     }
 
     /** Returns the highest revision and TTL in the committed states of all replicas. */
-    private static NamespaceInfo describeSurvivors(GroupDescriptor group, ClusterSurvey survey) {
+    private static NamespaceInfo describeSurvivors(GroupDescriptor group, ClusterStatusQuery survey) {
         NamespaceInfo.Builder highest = NamespaceInfo.newBuilder();
         for (ReplicaState replica : survey.getReplicas(group.groupId()).values()) {
             NamespaceInfo info = replica.getInfo();
@@ -178,7 +178,7 @@ final class NamespaceDeletion {
     }
 
     /** Removed members may have returned behind a partition, even after a loss declaration, so the operator must decide. */
-    private ControlException explainRemovals(GroupDescriptor group, ClusterSurvey survey, ControlException failure) {
+    private ControlException explainRemovals(GroupDescriptor group, ClusterStatusQuery survey, ControlException failure) {
         List<String> removedMembers = group.members().stream()
                 .filter(node -> context.directory().findMember(node) != null
                         && context.requireMember(node).intent() == NodeIntent.REMOVED
@@ -198,8 +198,8 @@ final class NamespaceDeletion {
     }
 
     /** Fails with the result of {@code failureFactory} unless more than f members report that they have lost their state. */
-    private CompletableFuture<ClusterSurvey> requireLost(
-            GroupDescriptor group, Function<ClusterSurvey, ControlException> failureFactory) {
+    private CompletableFuture<ClusterStatusQuery> requireLost(
+            GroupDescriptor group, Function<ClusterStatusQuery, ControlException> failureFactory) {
         return GossipExchange.pullFromMajority(
                         context, Survey.newBuilder().addGroupIds(group.groupId()), "deleting a group without a primary")
                 .thenCompose(survey -> {
@@ -294,7 +294,7 @@ final class NamespaceDeletion {
     private CompletableFuture<GroupEnd> sealEarlierGroup(Entry entry, GroupDescriptor group) {
         return Futures.recover(
                 writeSeal(group),
-                _ -> ClusterSurvey.collect(context, List.of(group.groupId()))
+                _ -> ClusterStatusQuery.collect(context, List.of(group.groupId()))
                         .thenApply(survey -> estimateEnd(entry, group, survey)));
     }
 
@@ -318,7 +318,7 @@ final class NamespaceDeletion {
                 });
     }
 
-    private GroupEnd estimateEnd(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
+    private GroupEnd estimateEnd(Entry entry, GroupDescriptor group, ClusterStatusQuery survey) {
         NamespaceInfo info = describeSurvivors(group, survey);
         return new GroupEnd(
                 lifecycle.computeStartRevision(entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN),

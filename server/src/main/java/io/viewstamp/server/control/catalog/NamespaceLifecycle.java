@@ -106,7 +106,7 @@ final class NamespaceLifecycle {
         }
         CompletableFuture<List<String>> chosen = request.getNodesCount() > 0
                 ? completedFuture(request.getNodesList())
-                : starter.chooseMembersWithRoom(
+                : starter.chooseMembersWithCapacity(
                         entry.namespace(),
                         request.getReplicaCount() == 0 ? starter.getDefaultReplicaCount() : request.getReplicaCount(),
                         request.getRestoredBytes() + KEY_OVERHEAD_BYTES * request.getRestoredKeyCount());

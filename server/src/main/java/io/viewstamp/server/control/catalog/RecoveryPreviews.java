@@ -13,7 +13,7 @@ import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
-import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.ClusterStatusQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,19 +29,19 @@ public final class RecoveryPreviews {
     /** Runs on any node, and needs no catalog. */
     public static CompletableFuture<RecoveryPreview> createPreview(ControlContext context, GroupDescriptor group) {
         List<Long> groupIds = List.of(group.groupId());
-        return ClusterSurvey.collect(context, groupIds)
+        return ClusterStatusQuery.collect(context, groupIds)
                 // A primary that has just lost its majority takes a moment to step down.
                 .thenCompose(survey ->
                         survey.getReplicas(group.groupId()).values().stream().anyMatch(ReplicaState::getServing)
                                 ? ForcedRecovery.checkNotServing(context, group)
-                                        .thenCompose(_ -> ClusterSurvey.collect(context, groupIds))
+                                        .thenCompose(_ -> ClusterStatusQuery.collect(context, groupIds))
                                 : completedFuture(survey))
                 .thenCompose(survey -> ForcedRecovery.findSurvivingLog(context, group, survey)
                         .thenCompose(log -> describeLog(context, group, survey, log)));
     }
 
     private static CompletableFuture<RecoveryPreview> describeLog(
-            ControlContext context, GroupDescriptor group, ClusterSurvey survey, SurvivingLog log) {
+            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey, SurvivingLog log) {
         RecoveryPreview.Builder preview =
                 RecoveryPreview.newBuilder().setLog(log).addAllOutdatedNodes(listOutdatedNodes(context));
         group.members().stream().filter(member -> !survey.hasReplied(member)).forEach(preview::addAbsentMembers);

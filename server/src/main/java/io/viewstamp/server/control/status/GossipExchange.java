@@ -23,13 +23,13 @@ public final class GossipExchange {
     }
 
     /** Surveys all reachable nodes, and merges their gossip state into this node's. */
-    public static CompletableFuture<ClusterSurvey> pullState(ControlContext context, Survey.Builder request) {
+    public static CompletableFuture<ClusterStatusQuery> pullState(ControlContext context, Survey.Builder request) {
         return pullState(context, context.getReachableNodeNames(), request);
     }
 
-    public static CompletableFuture<ClusterSurvey> pullState(
+    public static CompletableFuture<ClusterStatusQuery> pullState(
             ControlContext context, List<String> nodes, Survey.Builder request) {
-        return ClusterSurvey.collect(
+        return ClusterStatusQuery.collect(
                         context,
                         nodes,
                         request.setGossipSummary(context.directory().summarizeGossip()))
@@ -44,7 +44,7 @@ public final class GossipExchange {
     }
 
     /** Like {@link #pullState}, but fails with UNAVAILABLE unless a majority of all nodes has replied. */
-    public static CompletableFuture<ClusterSurvey> pullFromMajority(
+    public static CompletableFuture<ClusterStatusQuery> pullFromMajority(
             ControlContext context, Survey.Builder request, String operation) {
         return pullState(context, request).thenApply(survey -> {
             survey.requireMajority(context.getNodeNames(), operation, FailureCode.UNAVAILABLE);
@@ -53,9 +53,9 @@ public final class GossipExchange {
     }
 
     /** Sends this node's gossip state to all reachable nodes. Those that reply in the result have stored it durably. */
-    public static CompletableFuture<ClusterSurvey> pushState(ControlContext context) {
+    public static CompletableFuture<ClusterStatusQuery> pushState(ControlContext context) {
         return pullState(context, createEmptySurvey())
-                .thenCompose(pulled -> ClusterSurvey.collect(
+                .thenCompose(pulled -> ClusterStatusQuery.collect(
                         context, List.copyOf(pulled.getReplies().keySet()), node -> {
                             ByteString summary = Objects.requireNonNull(
                                             pulled.getReplies().get(node))

@@ -27,12 +27,12 @@ public final class GroupHealth {
 
     private final ControlContext context;
     private final GroupDescriptor descriptor;
-    private final ClusterSurvey survey;
+    private final ClusterStatusQuery survey;
     private final NavigableMap<String, ReplicaState> replicas;
     private final long epoch;
     private final List<String> members;
 
-    public GroupHealth(ControlContext context, GroupDescriptor descriptor, ClusterSurvey survey) {
+    public GroupHealth(ControlContext context, GroupDescriptor descriptor, ClusterStatusQuery survey) {
         this.context = context;
         this.descriptor = descriptor;
         this.survey = survey;

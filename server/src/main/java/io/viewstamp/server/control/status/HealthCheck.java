@@ -49,10 +49,10 @@ public final class HealthCheck {
         ownGroups.forEach(group -> request.addGroupIds(group.groupId()));
         CompletableFuture<List<HostedReplica>> reports = new CompletableFuture<>();
         localReports.collectReports(reports::complete);
-        return ClusterSurvey.collect(context, nodes, request).thenCombine(reports, this::describeHealth);
+        return ClusterStatusQuery.collect(context, nodes, request).thenCombine(reports, this::describeHealth);
     }
 
-    private NodeHealth describeHealth(ClusterSurvey survey, List<HostedReplica> replicas) {
+    private NodeHealth describeHealth(ClusterStatusQuery survey, List<HostedReplica> replicas) {
         List<String> problems = new ArrayList<>();
         if (!initialized) {
             problems.add("it is not part of an initialized cluster yet");

@@ -61,7 +61,7 @@ public final class StatusReporter {
      * A group can be missing only if each of its members is unknown, unresponsive, has lost its state or lacks the descriptor.
      * An unresponsive majority of the catalog can create groups on nodes that have joined behind a partition.
      */
-    private String explainIncompleteList(ClusterSurvey survey) {
+    private String explainIncompleteList(ClusterStatusQuery survey) {
         if (!survey.getAwaitedNodes().isEmpty()) {
             return "the catalog " + describeAwaitedNodes(survey.getAwaitedNodes());
         }
@@ -80,7 +80,7 @@ public final class StatusReporter {
     }
 
     /** A member that has lost its state may have been part of an unresponsive majority. */
-    private boolean hasCatalogMajority(ClusterSurvey survey) {
+    private boolean hasCatalogMajority(ClusterStatusQuery survey) {
         GroupDescriptor catalog = context.requireCatalog();
         long intactCount = catalog.members().stream()
                 .filter(node -> survey.getRunningReplicas(node).stream()
@@ -112,7 +112,7 @@ public final class StatusReporter {
                         .distinct()
                         .toList();
         if (localOnly) {
-            return ClusterSurvey.collect(context, List.of(context.identity().name()), Survey.newBuilder())
+            return ClusterStatusQuery.collect(context, List.of(context.identity().name()), Survey.newBuilder())
                     .thenApply(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
         }
         List<Long> groupIds = selected == null
@@ -120,7 +120,7 @@ public final class StatusReporter {
                 : groups.stream().map(GroupDescriptor::groupId).toList();
         long surveyTimeoutMillis =
                 Math.clamp(timeoutMillis / 2, NodeRpc.QUERY_TIMEOUT_MILLIS, MAX_SURVEY_TIMEOUT_MILLIS);
-        return ClusterSurvey.collectFromSlowNodes(context, groupIds, surveyTimeoutMillis)
+        return ClusterStatusQuery.collectFromSlowNodes(context, groupIds, surveyTimeoutMillis)
                 .thenApply(survey ->
                         describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
     }
@@ -134,7 +134,7 @@ public final class StatusReporter {
 
     private ClusterStatus describeCluster(
             List<GroupDescriptor> groups,
-            ClusterSurvey survey,
+            ClusterStatusQuery survey,
             Function<GroupDescriptor, NamespaceStatus> describeGroup) {
         ClusterDirectory directory = context.directory();
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
@@ -154,7 +154,7 @@ public final class StatusReporter {
         return status.build();
     }
 
-    private List<String> listNotices(GroupDescriptor group, ClusterSurvey survey) {
+    private List<String> listNotices(GroupDescriptor group, ClusterStatusQuery survey) {
         List<String> notices = new ArrayList<>();
         List<String> target = context.directory().getTargetMembers(group.groupId());
         if (!target.isEmpty() && !Set.copyOf(target).equals(Set.copyOf(group.members()))) {
@@ -172,7 +172,7 @@ public final class StatusReporter {
     }
 
     /** Reports the hinted primary, and no status of other nodes' replicas. */
-    private NamespaceStatus describeFromGossip(GroupDescriptor group, ClusterSurvey localSurvey) {
+    private NamespaceStatus describeFromGossip(GroupDescriptor group, ClusterStatusQuery localSurvey) {
         NamespaceStatus.Builder status = new GroupHealth(context, group, localSurvey).describeReplicas("");
         PrimaryHint hint = context.directory().findPrimaryHint(group.groupId());
         if (status.getPrimary().isEmpty() && hint != null) {
@@ -181,7 +181,7 @@ public final class StatusReporter {
         return status.build();
     }
 
-    private NodeStatus.Builder describeNode(Member member, ClusterSurvey survey) {
+    private NodeStatus.Builder describeNode(Member member, ClusterStatusQuery survey) {
         SurveyReply reply = survey.getReplies().getOrDefault(member.name(), SurveyReply.getDefaultInstance());
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setName(member.name())

@@ -30,31 +30,31 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What the nodes that replied in time report about their replicas. One call to each node covers all its groups. */
-public final class ClusterSurvey {
+public final class ClusterStatusQuery {
     private static final long REACHABILITY_INTERVAL_MILLIS = 100;
 
     private final NavigableMap<String, SurveyReply> repliesByNode = new TreeMap<>();
     private final Map<Long, NavigableMap<String, ReplicaState>> replicasByGroupId = new HashMap<>();
 
     /** Asks every reachable node about {@code groupIds}, or about all its replicas if that is empty. */
-    public static CompletableFuture<ClusterSurvey> collect(ControlContext context, List<Long> groupIds) {
+    public static CompletableFuture<ClusterStatusQuery> collect(ControlContext context, List<Long> groupIds) {
         return collect(
                 context, context.getReachableNodeNames(), Survey.newBuilder().addAllGroupIds(groupIds));
     }
 
-    public static CompletableFuture<ClusterSurvey> collect(
+    public static CompletableFuture<ClusterStatusQuery> collect(
             ControlContext context, List<String> nodes, Survey.Builder request) {
         return collect(context, nodes, _ -> request);
     }
 
-    static CompletableFuture<ClusterSurvey> collect(
+    static CompletableFuture<ClusterStatusQuery> collect(
             ControlContext context, List<String> nodes, Function<String, Survey.Builder> requestFactory) {
         return collectReplies(
                 nodes, node -> callNode(context, node, requestFactory.apply(node), NodeRpc.QUERY_TIMEOUT_MILLIS));
     }
 
     /** Like {@link #collect}, but waits up to {@code timeoutMillis} for a node that the failure detector still trusts. */
-    static CompletableFuture<ClusterSurvey> collectFromSlowNodes(
+    static CompletableFuture<ClusterStatusQuery> collectFromSlowNodes(
             ControlContext context, List<Long> groupIds, long timeoutMillis) {
         Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
         List<String> nodes = context.directory().getMembers().stream()
@@ -84,9 +84,9 @@ public final class ClusterSurvey {
         return Futures.ignoreFailure(context.rpc().call(node, Call.newBuilder().setSurvey(request), timeoutMillis));
     }
 
-    private static CompletableFuture<ClusterSurvey> collectReplies(
+    private static CompletableFuture<ClusterStatusQuery> collectReplies(
             List<String> nodes, Function<String, CompletableFuture<Optional<Reply>>> caller) {
-        ClusterSurvey survey = new ClusterSurvey();
+        ClusterStatusQuery survey = new ClusterStatusQuery();
         return Futures.runAll(nodes, caller).thenApply(replies -> {
             for (int index = 0; index < nodes.size(); index++) {
                 String node = nodes.get(index);
