@@ -178,7 +178,8 @@ final class NamespaceDeletion {
     }
 
     /** Removed members may have returned behind a partition, even after a loss declaration, so the operator must decide. */
-    private ControlException explainRemovals(GroupDescriptor group, ClusterStatusQuery survey, ControlException failure) {
+    private ControlException explainRemovals(
+            GroupDescriptor group, ClusterStatusQuery survey, ControlException failure) {
         List<String> removedMembers = group.members().stream()
                 .filter(node -> context.directory().findMember(node) != null
                         && context.requireMember(node).intent() == NodeIntent.REMOVED

@@ -112,7 +112,8 @@ public final class StatusReporter {
                         .distinct()
                         .toList();
         if (localOnly) {
-            return ClusterStatusQuery.collect(context, List.of(context.identity().name()), Survey.newBuilder())
+            return ClusterStatusQuery.collect(
+                            context, List.of(context.identity().name()), Survey.newBuilder())
                     .thenApply(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
         }
         List<Long> groupIds = selected == null
