@@ -45,6 +45,7 @@ public final class NodeSecurity implements AutoCloseable {
     private final HandshakeScheduler handshakeScheduler;
 
     private volatile Verifier verifier;
+    private volatile boolean hasListedClient;
 
     private NodeSecurity(
             String nodeName,
@@ -57,13 +58,7 @@ public final class NodeSecurity implements AutoCloseable {
                 files.listPaths(), contents -> NodeCredentials.parseContents(nodeName, files, contents));
         policy = new ReloadableFiles<>(
                 List.of(accessFile),
-                contents -> {
-                    try {
-                        return accessFileParser.apply(new String(contents[0], StandardCharsets.UTF_8));
-                    } catch (IllegalArgumentException e) {
-                        throw new IOException(accessFile + ": " + e.getMessage(), e);
-                    }
-                },
+                contents -> parseAccessFile(accessFile, accessFileParser, contents[0]),
                 (previous, contents) ->
                         revocationParser.apply(previous, new String(contents[0], StandardCharsets.UTF_8)));
         clientTls = new ClientTls(() -> credentials.getValue().outboundContext());
@@ -72,6 +67,22 @@ public final class NodeSecurity implements AutoCloseable {
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-access", true));
         handshakeScheduler =
                 new HandshakeScheduler(nodeName + "-handshake", HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
+    }
+
+    /** A file that is being rewritten can stay empty for long, and must not end every client's sessions. */
+    private AccessPolicy parseAccessFile(Path file, Function<String, AccessPolicy> parser, byte[] content)
+            throws IOException {
+        AccessPolicy parsed;
+        try {
+            parsed = parser.apply(new String(content, StandardCharsets.UTF_8));
+        } catch (IllegalArgumentException e) {
+            throw new IOException(file + ": " + e.getMessage(), e);
+        }
+        if (hasListedClient && parsed.clientsByName().isEmpty()) {
+            throw new IOException(file + " names no client; to revoke all, keep one table without rights");
+        }
+        hasListedClient = !parsed.clientsByName().isEmpty();
+        return parsed;
     }
 
     /**

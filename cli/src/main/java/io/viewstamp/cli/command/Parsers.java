@@ -1,5 +1,7 @@
 package io.viewstamp.cli.command;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdDomain;
@@ -25,6 +27,7 @@ public final class Parsers {
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .registerConverter(Duration.class, Durations::parse)
+                .registerConverter(Path.class, toConverter(Parsers::parsePath))
                 .registerConverter(HostAndPort.class, toConverter(text -> HostAndPort.parse(text.strip())))
                 .registerConverter(EtcdAddress.class, toConverter(EtcdAddress::parse))
                 .registerConverter(EtcdDomain.class, toConverter(EtcdDomain::parse))
@@ -40,6 +43,20 @@ public final class Parsers {
                 throw new TypeConversionException(e.getMessage());
             }
         };
+    }
+
+    /** No shell has expanded a path in a file, in a variable or after {@code =}, nor removed the spaces around it. */
+    static Path parsePath(String text) {
+        Path literal = Path.of(text);
+        Path path = Path.of(text.strip());
+        if (path.startsWith("~")) {
+            path = Path.of(System.getProperty("user.home"), text.strip().substring(1));
+        }
+        if (!path.equals(literal) && Files.exists(literal)) {
+            throw new IllegalArgumentException("'" + text + "' means '" + path + "', but '" + literal.toAbsolutePath()
+                    + "' exists; to use that, write '" + literal.toAbsolutePath() + "/'");
+        }
+        return path;
     }
 
     private static FencingToken parseFence(String text) {

@@ -1,5 +1,6 @@
 package io.viewstamp.cli.node;
 
+import java.nio.charset.CharacterCodingException;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
@@ -37,6 +38,8 @@ final class ConfigFile {
         } catch (JacksonException e) {
             String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
             throw CommandException.ofUsage(file + line + ": invalid TOML: " + e.getOriginalMessage());
+        } catch (CharacterCodingException e) {
+            throw CommandException.ofUsage(file + " is not encoded in UTF-8");
         } catch (IOException e) {
             throw CommandException.ofFile("read", file, e);
         }

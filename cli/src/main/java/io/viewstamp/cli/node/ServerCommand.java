@@ -192,7 +192,7 @@ public final class ServerCommand extends BaseCommand {
                 .setSeeds(HostAndPort.formatAll(requireOption("--seeds", seeds)))
                 .setAdvertisedAddress(
                         Objects.requireNonNullElse(advertisedAddress, listen).toString())
-                .setZone(zone)
+                .setZone(zone.strip())
                 .setRuntimeDirectory(runtimeDirectory)
                 .setTrustDisk(trustDisk)
                 .setEventLoopCount(eventLoopCount);

@@ -3,6 +3,10 @@ package io.viewstamp.cli.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.HostAndPort;
 import java.time.Duration;
@@ -22,6 +26,19 @@ class FormatsTest {
     @ValueSource(strings = {"", "10", "s", "-1s", "0s", "1x", "1s5", "25d", "99999999999999999999h"})
     void refusesInvalidDurations(String text) {
         assertThatThrownBy(() -> Durations.parse(text)).hasMessageContaining("'" + text + "'");
+    }
+
+    @Test
+    void pathIsReadAsTypedUnlessItsLiteralFormExists(@TempDir Path directory) throws IOException {
+        assertThat(Parsers.parsePath("~/state")).isEqualTo(Path.of(System.getProperty("user.home"), "state"));
+        assertThat(Parsers.parsePath("~state")).isEqualTo(Path.of("~state"));
+        String withSpace = directory + "/state ";
+        assertThat(Parsers.parsePath(withSpace)).isEqualTo(directory.resolve("state"));
+
+        Path existing = Files.createDirectory(Path.of(withSpace));
+
+        assertThatThrownBy(() -> Parsers.parsePath(withSpace)).hasMessageContaining("write '" + existing + "/'");
+        assertThat(Parsers.parsePath(existing + "/")).isEqualTo(existing);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.viewstamp.testkit.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testkit.cluster.LocalNode;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.handler.ssl.SslContext;
@@ -73,6 +74,22 @@ class UntrustedCallerTest extends SecuredClusterFixture {
             waitForRefusal(files);
         } finally {
             CLIENT_TABLES.removeLast();
+            writeAccessFile();
+        }
+    }
+
+    @Test
+    void emptyAccessFileRevokesNothing() throws Exception {
+        try (ViewstampClient client = openClient("reader")) {
+            Files.writeString(credentials.getAccessFile(), "");
+            for (LocalNode reloading : cluster.getNodes()) {
+                Polling.waitUntil(
+                        "the refusal of the file",
+                        TIMEOUT,
+                        () -> reloading.readLogLines().stream().anyMatch(line -> line.contains("names no client")));
+            }
+            assertThat(client.getNamespace("orders").get("absent")).isEmpty();
+        } finally {
             writeAccessFile();
         }
     }
