@@ -1,11 +1,11 @@
 package io.viewstamp.cli.command;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.protocol.HostAndPort;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
 import picocli.CommandLine;

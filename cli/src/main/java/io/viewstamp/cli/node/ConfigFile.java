@@ -1,6 +1,5 @@
 package io.viewstamp.cli.node;
 
-import java.nio.charset.CharacterCodingException;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
@@ -8,6 +7,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.OptionSources;
 import io.viewstamp.security.ByteOrderMark;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

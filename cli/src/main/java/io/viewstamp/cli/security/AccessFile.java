@@ -60,7 +60,8 @@ public final class AccessFile {
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
-            throw new IllegalArgumentException("invalid TOML" + line + ": " + e.getOriginalMessage() + "; the encoding must be UTF-8", e);
+            throw new IllegalArgumentException(
+                    "invalid TOML" + line + ": " + e.getOriginalMessage() + "; the encoding must be UTF-8", e);
         }
     }
 
