@@ -2,7 +2,6 @@ package io.viewstamp.testkit.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.testkit.cluster.LocalNode;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.handler.ssl.SslContext;
@@ -14,6 +13,7 @@ import io.viewstamp.protocol.Hello;
 import io.viewstamp.security.ClientTls;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.TlsFiles;
+import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
 import java.io.IOException;
