@@ -1,5 +1,7 @@
 # Locks across the replacement of a namespace
 
+Superseded in 0.4.0 by [stated-lock-wait.md](stated-lock-wait.md).
+
 ## Problem
 
 A client held an etcd lock with a lease of 30 s. After a forced recovery, or a deletion and creation, a second client had the
