@@ -138,6 +138,10 @@ class AuthorizationTest extends SecuredClusterFixture {
     }
 
     private static <B extends Message.Builder> B setBody(B builder, FieldDescriptor field, String namespace) {
+        if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+            builder.setField(field, field.getDefaultValue());
+            return builder;
+        }
         Message.Builder body = builder.newBuilderForField(field);
         FieldDescriptor namespaceField = body.getDescriptorForType().findFieldByName("namespace");
         if (namespaceField != null) {
