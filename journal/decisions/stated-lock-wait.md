@@ -66,3 +66,5 @@ free names, the exemption and the refusals during an upgrade took its place. Wha
   an unknown outcome instead of the reason. A group that answers at a lower level now fails the command for good.
 - The first draft checked the catalog's level only when a deletion began. A deletion that 0.3.0 had accepted could then be finished by
   an upgraded primary, which leaves a long wait in the record, for a primary of 0.3.0 to ignore. The seal now waits for the level too.
+- The simulator's phase `REPLACEMENTS` first drew TTLs of up to 15 s. Most locks had expired before a lost group was recovered, so
+  a build that ignores running waits failed only 2 of 20 seeds, and one that ignores unstated waits 1. With TTLs of up to 45 s they fail 8 and 3.

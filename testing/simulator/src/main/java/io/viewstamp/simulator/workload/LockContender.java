@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 
 /** Keeps trying to take one lock with a new lease, which it neither renews nor releases, as an etcd client would. */
 final class LockContender {
-    static final long MAX_TTL_MILLIS = 15_000;
+    static final long MAX_TTL_MILLIS = 45_000;
 
     private static final ByteString KEY = ByteString.copyFromUtf8("truck");
 
