@@ -192,7 +192,6 @@ public final class StatusReporter {
                 .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))
                 .addAllSetAsideReplicas(reply.getSetAsideReplicasList())
-                .setDiskId(reply.getDiskId())
                 .addAllResources(reply.getResourcesList())
                 .addAllBusiestClients(reply.getBusiestClientsList())
                 .setReplicaCount(member.replicaCount())
