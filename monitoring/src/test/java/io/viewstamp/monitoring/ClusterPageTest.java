@@ -129,6 +129,22 @@ class ClusterPageTest {
     }
 
     @Test
+    void restartIsConfirmedOnceAndWithItsConditionAndNoNodeIsRemoved() {
+        ClusterStatus.Builder status = createCluster("alive", "dead", "dead");
+        for (String name : List.of("orders", "loads")) {
+            status.addNamespaces(createGroup(name, "n1", "normal")
+                    .setServing(false)
+                    .setWaitingFor("a majority of all nodes: run the remedy only if no partition exists")
+                    .setRemedy("viewstamp confirm-restart"));
+        }
+
+        assertThat(renderPage(status, ""))
+                .containsOnlyOnce("viewstamp confirm-restart")
+                .containsSubsequence("only if no partition exists", "viewstamp confirm-restart");
+        assertThat(Problem.listProblems(status.build()).getFirst().commands()).containsExactly("viewstamp confirm-restart");
+    }
+
+    @Test
     void removedNodeIsNeitherCountedNorLoading() {
         ClusterStatus.Builder status =
                 createCluster("alive", "removed").addNamespaces(createGroup("orders", "n2", "unreachable"));
