@@ -58,6 +58,8 @@ deletion of the intact replicas when they returned.
 | **Keep the checkpoint and the log in the storage, under metadata that marks them** | Chosen (`SetAsideGroup`): one small WAL record. |
 
 The descriptor that deletes the group says that it was replaced, because a returning node may receive that before anything else. The catalog commits this fact with the replacement, so its next primary
-announces it too. A catalog primary of 0.3.0 does not, and the replicas are then deleted as before. So are those on a node of 0.3.0.
+announces it too. A removed node that still runs 0.3.0 deletes its replica as before.
 
 **Cost.** The checkpoint stays on disk. The log stays in memory too, since the WAL rewrites it when it reclaims segments. It is at most about the size of the checkpoint, or 1 MiB, and counts as `memory_bytes`.
+
+An export first reserved the usage that the replica had reported. On real processes, one that was set aside while it loaded reported 57 MB for a state of 96 MB, so it now records the upper bound of an unloaded state.

@@ -39,6 +39,18 @@ When the partition heals, the replaced replicas are [set aside](forced-recovery.
 
 With three of six nodes the same two executions exist, and the answer is the other one: they wait. Half cannot suffice, because the other half can recover. That wait is stated with the cases that need an operator.
 
+## Checks
+
+`RandomReplacementTest` joins, removes, moves and restarts nodes at random on the side of a replaced group. It passed 250 seeds from 1,000. Each seeded defect ran the first 40 of them:
+
+| Seeded defect | Failing seeds | Failing scripted tests |
+|---|---|---|
+| Disk ids are ignored | 14 | 2 |
+| Each restart freezes the nodes again | 19 | None at first: the test rebooted the members, so the group could not have served anyway. It now restarts their processes. |
+| A replica that was never confirmed freezes nodes at its restart | 14 | 1 |
+
+In 30% of the simulator's seeds the removal timeout is at most 30 s. In 5%, a superseded disk starts on another host and must exit.
+
 ## Cost
 
 | Item | Cost |

@@ -122,7 +122,8 @@ class UsageTest {
     @ValueSource(
             strings = {
                 "namespace delete a",
-                "namespace force-recover a",
+                "namespace force-recover _catalog",
+                "confirm-restart",
                 "node remove n1 --lost",
                 "node remove n1 --without-majority"
             })

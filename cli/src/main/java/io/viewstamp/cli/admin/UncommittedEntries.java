@@ -35,8 +35,8 @@ final class UncommittedEntries {
                             .setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace)))
                     .getRecoveryPreview();
         } catch (InvalidArgumentException _) {
-            // Release 0.3.0 does not know the request.
-            return RecoveryPreview.newBuilder().addOutdatedNodes("the endpoint").build();
+            throw new CommandException(
+                    ExitCode.NEGATIVE, "the endpoint or the survivor runs release 0.3.0; upgrade all nodes first");
         }
     }
 
@@ -44,10 +44,7 @@ final class UncommittedEntries {
         List<String> lines = new ArrayList<>();
         UncommittedChanges uncommitted = preview.getUncommitted();
         String survivor = preview.getLog().getNode();
-        if (preview.getOutdatedNodesCount() > 0) {
-            lines.add("The uncommitted entries cannot be listed or dropped before the upgrade of "
-                    + String.join(", ", preview.getOutdatedNodesList()) + ".");
-        } else if (survivor.isEmpty()) {
+        if (survivor.isEmpty()) {
             lines.add("No member has data.");
         } else if (uncommitted.getTotalCount() == 0) {
             lines.add("The survivor is " + survivor + ". It has no uncommitted entry that changes a key.");
@@ -74,9 +71,7 @@ final class UncommittedEntries {
         result.put("survivor", survivor.isEmpty() ? null : survivor)
                 .put(
                         "changed_key_count",
-                        preview.getOutdatedNodesCount() > 0
-                                ? null
-                                : preview.getUncommitted().getTotalCount());
+                        preview.getUncommitted().getTotalCount());
         ArrayNode changes = result.putArray("changed_keys");
         preview.getUncommitted()
                 .getChangesList()
@@ -89,14 +84,6 @@ final class UncommittedEntries {
     RecoveryChoice confirmChoice(
             Terminal terminal, Confirmation confirmation, String warning, RecoveryPreview preview) {
         describePreview(preview).forEach(terminal.error()::println);
-        if (preview.getOutdatedNodesCount() > 0) {
-            if (isDropRequested) {
-                throw new CommandException(
-                        ExitCode.NEGATIVE, "--drop-uncommitted needs that upgrade; nothing was changed");
-            }
-            confirmation.require(terminal, warning);
-            return RecoveryChoice.getDefaultInstance();
-        }
         RecoveryChoice.Builder choice = RecoveryChoice.newBuilder().setDropUncommitted(isDropRequested);
         if (confirmation.confirmed && !isDropRequested) {
             // Nobody has decided on the basis of this log.

@@ -37,6 +37,10 @@ public final class ReplicaAccount {
         unmeasuredBytes = bytes;
     }
 
+    public long getUnmeasuredBytes() {
+        return unmeasuredBytes;
+    }
+
     public ReplicaUsage getUsage() {
         return usage;
     }

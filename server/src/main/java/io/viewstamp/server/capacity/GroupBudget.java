@@ -105,6 +105,11 @@ public final class GroupBudget {
         return account.getUsage();
     }
 
+    /** Returns an upper bound of the heap of the state, which exceeds the usage until the stored state is loaded. */
+    public long getMaxStateBytes() {
+        return account.getUsage().getSnapshotBytes() + account.getUnmeasuredBytes();
+    }
+
     public void setStreamUsage(int streamCount, long requestBytes) {
         streamBytes = (long) streamCount * STREAM_BYTES + 2 * requestBytes;
     }

@@ -202,7 +202,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                         .setNamespace(namespace)
                         .setEpoch(hosted.report().configuration().epoch())
                         .setOpNumber(stored.getOpNumber())
-                        .setSizeBytes(hosted.copyBytes())
+                        .setSizeBytes(Math.max(hosted.copyBytes(), budget.getMaxStateBytes()))
                         .build());
     }
 

@@ -432,7 +432,6 @@ public final class RequestHandler {
         Arguments.checkNamespace(namespace);
         return catalogRecovery
                 .recoverIfLost(deadlineNanos)
-                .thenRun(() -> RecoveryPreviews.checkSupported(context, request.getRecoveryChoice()))
                 .thenCompose(_ -> runOnName(
                         request,
                         namespace,

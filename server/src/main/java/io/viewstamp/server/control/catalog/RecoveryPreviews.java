@@ -2,6 +2,7 @@ package io.viewstamp.server.control.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.protocol.FailureCode;
@@ -28,6 +29,7 @@ public final class RecoveryPreviews {
 
     /** Runs on any node, and needs no catalog. */
     public static CompletableFuture<RecoveryPreview> createPreview(ControlContext context, GroupDescriptor group) {
+        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
         List<Long> groupIds = List.of(group.groupId());
         return ClusterStatusQuery.collect(context, groupIds)
                 // A primary that has just lost its majority takes a moment to step down.
@@ -43,9 +45,9 @@ public final class RecoveryPreviews {
     private static CompletableFuture<RecoveryPreview> describeLog(
             ControlContext context, GroupDescriptor group, ClusterStatusQuery survey, SurvivingLog log) {
         RecoveryPreview.Builder preview =
-                RecoveryPreview.newBuilder().setLog(log).addAllOutdatedNodes(listOutdatedNodes(context));
+                RecoveryPreview.newBuilder().setLog(log);
         group.members().stream().filter(member -> !survey.hasReplied(member)).forEach(preview::addAbsentMembers);
-        if (log.getOpNumber() <= log.getCommitNumber() || preview.getOutdatedNodesCount() > 0) {
+        if (log.getOpNumber() <= log.getCommitNumber()) {
             return completedFuture(preview.build());
         }
         return context.rpc()
@@ -54,30 +56,16 @@ public final class RecoveryPreviews {
                         preview.setUncommitted(reply.getUncommittedChanges()).build());
     }
 
-    /** Returns the possible survivors and primaries of the catalog that would ignore a {@link RecoveryChoice}. */
-    private static List<String> listOutdatedNodes(ControlContext context) {
-        return context.directory().getMembers().stream()
-                .filter(member -> member.featureLevel() < FeatureLevel.DISK_IDENTITY)
-                .map(Member::name)
-                .filter(node -> context.directory().isReachable(node)
-                        || context.requireCatalog().members().contains(node))
-                .toList();
-    }
-
-    /** Fails if a node that may take part in the recovery would ignore {@code choice}. */
-    public static void checkSupported(ControlContext context, RecoveryChoice choice) {
-        List<String> outdatedNodes =
-                choice.equals(RecoveryChoice.getDefaultInstance()) ? List.of() : listOutdatedNodes(context);
-        if (!outdatedNodes.isEmpty()) {
-            throw new ControlException(
-                    FailureCode.FAILED_PRECONDITION,
-                    "the nodes " + outdatedNodes + " cannot list or drop uncommitted entries; upgrade them");
-        }
-    }
-
     /** Fails unless the recovery continues from the log that the operator has seen. */
     static void checkChoice(ControlContext context, RecoveryChoice choice, SurvivingLog log) {
-        checkSupported(context, choice);
+        // Only a removed node can be this old.
+        if (choice.getDropUncommitted()
+                && !log.getNode().isEmpty()
+                && context.requireMember(log.getNode()).featureLevel() < FeatureLevel.DISK_IDENTITY) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "the survivor " + log.getNode() + " cannot drop uncommitted entries; upgrade it");
+        }
         if (choice.hasExpectedLog() && !choice.getExpectedLog().equals(log)) {
             throw new ControlException(
                     FailureCode.FAILED_PRECONDITION,

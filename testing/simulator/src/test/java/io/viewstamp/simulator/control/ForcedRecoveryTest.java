@@ -358,7 +358,8 @@ class ForcedRecoveryTest {
         cluster.runForMillis(10_000);
         List.of("n5", "n6").forEach(node -> cluster.run("n1", Requests.remove(node, false)));
 
-        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).reboot());
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).start());
 
         assertReplacedGroupRefusesWrites(cluster, groupId);
     }

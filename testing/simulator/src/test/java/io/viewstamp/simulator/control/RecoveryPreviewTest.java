@@ -62,12 +62,17 @@ class RecoveryPreviewTest {
     void nothingIsDroppedWhileANodeWouldIgnoreTheChoice() {
         cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.PREVIOUS));
         cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.getNode("n1").setFeatureLevel(FeatureLevel.CURRENT);
+        cluster.getNode("n1").kill();
+        cluster.getNode("n1").start();
+        cluster.waitUntilHealthy("default");
         loseGroupWithUncommittedWrites();
 
-        RecoveryPreview preview = fetchPreview();
-
-        assertThat(preview.getOutdatedNodesList()).containsExactly("n1", "n2", "n3", "n4");
-        cluster.runExpectingFailure("n1", createRecovery(preview, true), FailureCode.FAILED_PRECONDITION);
+        cluster.runExpectingFailure("n1", Requests.previewRecovery("orders"), FailureCode.FAILED_PRECONDITION);
+        cluster.runExpectingFailure(
+                "n1",
+                Requests.forceRecovery("orders").setRecoveryChoice(RecoveryChoice.newBuilder().setDropUncommitted(true)),
+                FailureCode.FAILED_PRECONDITION);
     }
 
     @Test

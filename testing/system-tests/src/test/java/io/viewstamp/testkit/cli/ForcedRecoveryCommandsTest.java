@@ -30,6 +30,7 @@ class ForcedRecoveryCommandsTest {
             JsonNode preview = cli.run("namespace force-recover orders --dry-run --json").getJson();
             assertThat(preview.get("survivor").asText()).isEqualTo("n3");
             assertThat(preview.get("changed_keys").findValuesAsText("key")).containsExactly("owner\n");
+            assertThat(cli.run("namespace force-recover orders").exitCode()).isEqualTo(2);
             CommandRunner.Outcome refusal = answerPrompt(cli, "n");
             assertThat(refusal.exitCode()).isEqualTo(1);
             assertThat(refusal.error()).contains("put    owner\\n", "[y/d/N]", "nothing was changed");
