@@ -269,8 +269,10 @@ public final class GroupBudget {
         return obsoleteBytes;
     }
 
+    /** A compaction before the next tick must not hide the history that the snapshot holds. */
     public void onSnapshotTaken() {
-        peakSinceSnapshotBytes = 0;
+        GroupService service = host.getState().findService();
+        peakSinceSnapshotBytes = service == null ? 0 : service.getStateBytes() + service.getHistoryBytes();
     }
 
     /** The latest snapshot has become the checkpoint. */
