@@ -141,7 +141,8 @@ class ClusterPageTest {
         assertThat(renderPage(status, ""))
                 .containsOnlyOnce("viewstamp confirm-restart")
                 .containsSubsequence("only if no partition exists", "viewstamp confirm-restart");
-        assertThat(Problem.listProblems(status.build()).getFirst().commands()).containsExactly("viewstamp confirm-restart");
+        assertThat(Problem.listProblems(status.build()).getFirst().commands())
+                .containsExactly("viewstamp confirm-restart");
     }
 
     @Test

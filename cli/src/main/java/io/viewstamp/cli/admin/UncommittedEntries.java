@@ -69,9 +69,7 @@ final class UncommittedEntries {
     static void putPreview(ObjectNode result, RecoveryPreview preview) {
         String survivor = preview.getLog().getNode();
         result.put("survivor", survivor.isEmpty() ? null : survivor)
-                .put(
-                        "changed_key_count",
-                        preview.getUncommitted().getTotalCount());
+                .put("changed_key_count", preview.getUncommitted().getTotalCount());
         ArrayNode changes = result.putArray("changed_keys");
         preview.getUncommitted()
                 .getChangesList()

@@ -2,15 +2,14 @@ package io.viewstamp.server.control.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.management.GroupDescriptor;
-import io.viewstamp.management.Member;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.protocol.RecoveryPreview;
 import io.viewstamp.protocol.SurvivingLog;
 import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
@@ -44,8 +43,7 @@ public final class RecoveryPreviews {
 
     private static CompletableFuture<RecoveryPreview> describeLog(
             ControlContext context, GroupDescriptor group, ClusterStatusQuery survey, SurvivingLog log) {
-        RecoveryPreview.Builder preview =
-                RecoveryPreview.newBuilder().setLog(log);
+        RecoveryPreview.Builder preview = RecoveryPreview.newBuilder().setLog(log);
         group.members().stream().filter(member -> !survey.hasReplied(member)).forEach(preview::addAbsentMembers);
         if (log.getOpNumber() <= log.getCommitNumber()) {
             return completedFuture(preview.build());

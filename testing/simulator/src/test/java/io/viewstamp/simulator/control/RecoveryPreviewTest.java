@@ -71,7 +71,8 @@ class RecoveryPreviewTest {
         cluster.runExpectingFailure("n1", Requests.previewRecovery("orders"), FailureCode.FAILED_PRECONDITION);
         cluster.runExpectingFailure(
                 "n1",
-                Requests.forceRecovery("orders").setRecoveryChoice(RecoveryChoice.newBuilder().setDropUncommitted(true)),
+                Requests.forceRecovery("orders")
+                        .setRecoveryChoice(RecoveryChoice.newBuilder().setDropUncommitted(true)),
                 FailureCode.FAILED_PRECONDITION);
     }
 

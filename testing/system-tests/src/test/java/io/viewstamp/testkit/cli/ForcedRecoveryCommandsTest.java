@@ -2,14 +2,14 @@ package io.viewstamp.testkit.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.StatusRequest;
-import io.viewstamp.testkit.cluster.Polling;
-import io.viewstamp.testkit.cluster.ClusterOptions;
-import io.viewstamp.testkit.cluster.LocalNode;
-import io.viewstamp.testkit.cluster.LocalCluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Namespace;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,11 +23,13 @@ class ForcedRecoveryCommandsTest {
 
     @Test
     void droppedWriteIsListedFirstAndCanBeExportedLater() {
-        try (LocalCluster cluster = LocalCluster.start(new ClusterOptions(5).addJvmOptions("-XX:TieredStopAtLevel=1"))) {
+        try (LocalCluster cluster =
+                LocalCluster.start(new ClusterOptions(5).addJvmOptions("-XX:TieredStopAtLevel=1"))) {
             CommandRunner cli = new CommandRunner(cluster.getEndpoints());
             loseMajorityAfterAnUncommittedWrite(cluster, cli);
 
-            JsonNode preview = cli.run("namespace force-recover orders --dry-run --json").getJson();
+            JsonNode preview =
+                    cli.run("namespace force-recover orders --dry-run --json").getJson();
             assertThat(preview.get("survivor").asText()).isEqualTo("n3");
             assertThat(preview.get("changed_keys").findValuesAsText("key")).containsExactly("owner\n");
             assertThat(cli.run("namespace force-recover orders").exitCode()).isEqualTo(2);
@@ -42,8 +44,13 @@ class ForcedRecoveryCommandsTest {
                     "the replica is set aside",
                     CommandRunner.TIMEOUT,
                     () -> cli.run("set-aside list").getText().contains("orders"));
-            String replica = "n3 " + cli.run("set-aside list --json").getJson().findValue("group_id").asText();
-            cli.run("set-aside export " + replica + " " + directory.resolve("backup")).getText();
+            String replica = "n3 "
+                    + cli.run("set-aside list --json")
+                            .getJson()
+                            .findValue("group_id")
+                            .asText();
+            cli.run("set-aside export " + replica + " " + directory.resolve("backup"))
+                    .getText();
             cli.run("restore -n lost " + directory.resolve("backup")).getText();
             assertThat(cli.run("get -n lost owner\n").getText()).isEqualTo("uncommitted");
 
@@ -69,11 +76,15 @@ class ForcedRecoveryCommandsTest {
             orders.put("owner\n", "committed");
             backups.forEach(LocalNode::pause);
             var _ = orders.putAsync("owner\n", "uncommitted");
-            return cluster.getStatus(cluster.getNode("n3"), StatusRequest.newBuilder().setNamespace("orders").build())
+            return cluster
+                    .getStatus(
+                            cluster.getNode("n3"),
+                            StatusRequest.newBuilder().setNamespace("orders").build())
                     .getNamespaces(0)
                     .getMembersList()
                     .stream()
-                    .anyMatch(member -> member.getNode().equals("n3") && member.getOpNumber() > member.getCommitNumber());
+                    .anyMatch(
+                            member -> member.getNode().equals("n3") && member.getOpNumber() > member.getCommitNumber());
         });
         backups.forEach(LocalNode::kill);
     }
