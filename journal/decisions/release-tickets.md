@@ -108,4 +108,17 @@ The versions alternated three times. The control, whose path has barely changed,
 The contended transactions gain clearly. The 400 clients are about as fast as with the unguarded third attempt of 0.3.0, and are now protected.
 By count, an Unlock replaces a confirmed read with an unconfirmed request to the primary, and a leased key of another name still costs a failed first attempt in the log.
 
+`etcdctl check perf --load=l` asks for 8,000 writes per second, and both versions fail it on these cores. 0.3.0 reached 3,236, 3,335 and 3,103. The new build reached 3,354, 3,353 and 3,354, which is where
+the test fills the default quota of 256 MiB, so each of its runs ended with refused writes.
+
+kube-apiserver ran on one node, with 8 clients that each created, read and deleted objects for 5 s after a warm-up. In the first three pairs 0.3.0 ran first, and in the others second.
+
+| Rounds per second | 0.3.0 | Tickets | Median ratio |
+|---|---|---|---|
+| ConfigMaps, which need no ticket | 356 / 261 / 220 / 411 / 348 / 364 | 317 / 237 / 181 / 376 / 275 / 394 | 0.90 |
+| Events, which have a lease | 266 / 223 / 190 / 363 / 272 / 292 | 246 / 200 / 188 / 271 / 270 / 319 | 0.96 |
+
+The new build was slower in five of six pairs for both kinds. That is within the noise of single runs, but may be a real cost of up to a tenth. Its cause is unknown: the build has other changes since 0.3.0 too,
+and the load without tickets lost more. It needs a run on an idle machine.
+
 A namespace without tickets pays one emptiness check per write and per etcd read. The lasting cost is that backups no longer serve etcd reads: one that receives such a read forwards it. These runs had too few clients to spread, so they do not measure that.
