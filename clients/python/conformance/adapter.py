@@ -4,8 +4,10 @@ import asyncio
 import itertools
 import json
 import logging
+import os
 import re
 import sys
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -18,6 +20,11 @@ Json = dict[str, Any]
 
 def write_line(command_id: int, field: str, value: Json) -> None:
     print(json.dumps({"id": command_id, field: value}), flush=True)
+
+
+def block_until_created(path: str) -> None:
+    while not os.path.exists(path):
+        time.sleep(0.001)
 
 
 def encode_error(error: BaseException) -> Json:
@@ -147,11 +154,10 @@ class Adapter:
         self.start_task(read_stream())
 
     async def run_connect(self, command: Json) -> None:
+        file_names = ("certificate_file", "key_file", "revocation_list_file")
         client = self.objects[command["id"]] = aio.connect(
             command["endpoints"],
-            tls=viewstamp.Tls(
-                command["ca_file"], command["certificate_file"] or None, command["key_file"] or None
-            ),
+            tls=viewstamp.Tls(command["ca_file"], *(command[name] or None for name in file_names)),
             access_token=command["access_token"],
             timeout=command["timeout_ms"] / 1000,
         )
@@ -230,6 +236,8 @@ class Adapter:
         return {"token": leadership.token}
 
     async def run_is_leader(self, command: Json) -> Json:
+        if "after_file" in command:
+            block_until_created(command["after_file"])
         return {"is_leader": self.objects[command["target"]].is_leader()}
 
     async def run_proclaim(self, command: Json) -> None:
@@ -245,6 +253,7 @@ class Adapter:
     async def run_join_shard_set(self, command: Json) -> None:
         options = viewstamp.ShardOptions(
             instance_id=command.get("instance_id", ""),
+            max_shards=command.get("max_shards"),
             weight=command.get("weight", 1),
             release_timeout=command.get("release_timeout_ms", 30_000) / 1000,
         )

@@ -118,6 +118,14 @@ def test_close_ends_the_calls_of_other_threads_and_the_client_thread(client, nam
     wait_until(lambda: not client._runner._thread.is_alive())
 
 
+def test_election_that_is_named_like_a_shard_is_no_replacement(namespace, name):
+    session = namespace.open_session(60)
+    session.campaign(f"{name}/0")
+    options = viewstamp.ShardOptions(instance_id="pod")
+    with pytest.raises(viewstamp.NotAppliedError, match="is in use"):
+        session.join_shard_set(name, 1, "w", RecordingListener(), options)
+
+
 def test_coroutine_listener_is_refused(namespace, name):
     class Listener(RecordingListener):
         async def on_acquired(self, shard, token):

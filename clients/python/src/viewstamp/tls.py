@@ -1,9 +1,11 @@
 """The TLS settings of a client."""
 
+import contextlib
 import os
 import re
 import ssl
 from dataclasses import dataclass
+from typing import Any
 
 from viewstamp.errors import InvalidArgumentError
 
@@ -20,10 +22,52 @@ class Tls:
     ca_file: str | os.PathLike[str]
     certificate_file: str | os.PathLike[str] | None = None
     key_file: str | os.PathLike[str] | None = None
+    revocation_list_file: str | os.PathLike[str] | None = None
+    """The serial numbers of node certificates to refuse: one per line, in hexadecimal."""
 
 
-def load_context(tls: Tls) -> ssl.SSLContext:
-    """Returns a context without a host name check; the caller must use `check_node_identity`."""
+class TlsState:
+    """The latest valid contents of a client's files."""
+
+    def __init__(self, tls: Tls) -> None:
+        self._tls = tls
+        # Only grows, so that a half-written file trusts no node again.
+        self._revoked_serial_numbers = read_revocation_list(tls)
+        self._context = _load_context(tls)
+
+    def reload_files(self) -> ssl.SSLContext:
+        """Returns a context that checks no name, so each connection needs `check_certificate`."""
+        # The files may be invalid during their rotation.
+        with contextlib.suppress(InvalidArgumentError):
+            self._revoked_serial_numbers |= read_revocation_list(self._tls)
+        with contextlib.suppress(InvalidArgumentError):
+            self._context = _load_context(self._tls)
+        return self._context
+
+    def check_certificate(self, certificate: dict[str, Any]) -> None:
+        """Raises ssl.SSLError unless `certificate` is that of a node, and is not revoked."""
+        check_node_identity(certificate.get("subjectAltName", []))
+        serial_number = certificate["serialNumber"]
+        if int(serial_number, 16) in self._revoked_serial_numbers:
+            raise ssl.SSLError(
+                ssl.SSL_ERROR_SSL, f"the certificate with serial={serial_number} is revoked"
+            )
+
+
+def read_revocation_list(tls: Tls) -> set[int]:
+    if tls.revocation_list_file is None:
+        return set()
+    try:
+        with open(tls.revocation_list_file, encoding="utf-8-sig") as file:
+            lines = [line.partition("#")[0].strip() for line in file]
+        return {int(line.removeprefix("serial=").replace(":", ""), 16) for line in lines if line}
+    except (OSError, ValueError) as error:
+        raise InvalidArgumentError(
+            f"cannot load revocation_list_file={tls.revocation_list_file}: {error}"
+        ) from None
+
+
+def _load_context(tls: Tls) -> ssl.SSLContext:
     if (tls.certificate_file is None) != (tls.key_file is None):
         raise InvalidArgumentError(f"{tls} needs both certificate_file and key_file, or neither")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

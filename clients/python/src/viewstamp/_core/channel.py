@@ -47,6 +47,8 @@ _FINAL_FAILURES = frozenset(
         proto.FAILED_PRECONDITION,
         proto.INVALID_ARGUMENT,
         proto.LIMIT_EXCEEDED,
+        proto.INSTANCE_REPLACED,
+        proto.INSTANCE_IN_USE,
     )
 )
 

@@ -1,7 +1,6 @@
 """The client's connections to nodes: handshakes, request ids, pings and reconnection."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import random
@@ -16,10 +15,10 @@ from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.connection import Connection
 from viewstamp.errors import InvalidArgumentError, UnavailableError
-from viewstamp.tls import Tls, check_node_identity, load_context
+from viewstamp.tls import Tls, TlsState
 
 PROTOCOL_VERSION = 1
-FEATURE_LEVEL = 3
+FEATURE_LEVEL = 4
 
 _HANDSHAKE_TIMEOUT_SECONDS = 10
 _IDLE_PING_SECONDS = 1
@@ -69,8 +68,7 @@ class NodePool:
         self.pid = os.getpid()
         self.is_closed = False
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._tls = tls
-        self._tls_context = load_context(tls) if tls else None
+        self.tls = TlsState(tls) if tls else None
         self._nodes: dict[str, Node] = {}
         self.endpoints = [self.get_node(address) for address in endpoints]
         random.shuffle(self.endpoints)
@@ -79,6 +77,10 @@ class NodePool:
         if address not in self._nodes:
             self._nodes[address] = Node(self, address)
         return self._nodes[address]
+
+    def list_responsive_nodes(self) -> list["Node"]:
+        now = clock.get_time()
+        return [node for node in self._nodes.values() if node.is_responsive(now)]
 
     def is_inherited(self) -> bool:
         """Returns True in a forked child of the process that created the client."""
@@ -91,13 +93,6 @@ class NodePool:
         self._loop = self._loop or asyncio.get_running_loop()
         if self._loop is not asyncio.get_running_loop():
             raise RuntimeError("the client belongs to the event loop of its first call")
-
-    def reload_tls_context(self) -> ssl.SSLContext | None:
-        """Keeps the previous context while the files are invalid, as during their rotation."""
-        if self._tls is not None:
-            with contextlib.suppress(InvalidArgumentError):
-                self._tls_context = load_context(self._tls)
-        return self._tls_context
 
     def close(self) -> None:
         self.is_closed = True
@@ -202,7 +197,7 @@ class Node:
         self._round_trip_seconds += (sample_seconds - self._round_trip_seconds) / 4
 
     async def _run_connection(self, connection: Connection) -> None:
-        context = self._pool.reload_tls_context()
+        context = self._pool.tls.reload_files() if self._pool.tls else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(
@@ -220,9 +215,9 @@ class Node:
         if connection is not self._connection:
             connection.abort()
             return
-        if transport.get_extra_info("sslcontext") is not None:
+        if self._pool.tls is not None:
             try:
-                check_node_identity(transport.get_extra_info("peercert").get("subjectAltName", []))
+                self._pool.tls.check_certificate(transport.get_extra_info("peercert"))
             except ssl.SSLError as error:
                 self._on_connection_lost(connection, error)
                 return

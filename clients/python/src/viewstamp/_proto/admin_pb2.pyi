@@ -8,11 +8,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AdminRequest(_message.Message):
-    __slots__ = ("timeout_millis", "request_token", "returns_binding", "binding", "init", "status", "create_namespace", "list_namespaces", "delete_namespace", "resize_namespace", "move_namespace", "transfer_primary", "drain_node", "remove_node", "set_balancer", "force_recovery", "import_keys", "finish_restore", "resume_node")
+    __slots__ = ("timeout_millis", "request_token", "returns_binding", "binding", "recovery_choice", "init", "status", "create_namespace", "list_namespaces", "delete_namespace", "resize_namespace", "move_namespace", "transfer_primary", "drain_node", "remove_node", "set_balancer", "force_recovery", "import_keys", "finish_restore", "resume_node", "confirm_restart", "allocate_process_number", "preview_recovery", "export_replica", "delete_set_aside_replica")
     TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_TOKEN_FIELD_NUMBER: _ClassVar[int]
     RETURNS_BINDING_FIELD_NUMBER: _ClassVar[int]
     BINDING_FIELD_NUMBER: _ClassVar[int]
+    RECOVERY_CHOICE_FIELD_NUMBER: _ClassVar[int]
     INIT_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     CREATE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -28,10 +29,16 @@ class AdminRequest(_message.Message):
     IMPORT_KEYS_FIELD_NUMBER: _ClassVar[int]
     FINISH_RESTORE_FIELD_NUMBER: _ClassVar[int]
     RESUME_NODE_FIELD_NUMBER: _ClassVar[int]
+    CONFIRM_RESTART_FIELD_NUMBER: _ClassVar[int]
+    ALLOCATE_PROCESS_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    PREVIEW_RECOVERY_FIELD_NUMBER: _ClassVar[int]
+    EXPORT_REPLICA_FIELD_NUMBER: _ClassVar[int]
+    DELETE_SET_ASIDE_REPLICA_FIELD_NUMBER: _ClassVar[int]
     timeout_millis: int
     request_token: int
     returns_binding: bool
     binding: RequestBinding
+    recovery_choice: RecoveryChoice
     init: InitRequest
     status: StatusRequest
     create_namespace: CreateNamespaceRequest
@@ -47,7 +54,12 @@ class AdminRequest(_message.Message):
     import_keys: ImportKeysRequest
     finish_restore: FinishRestoreRequest
     resume_node: NodeName
-    def __init__(self, timeout_millis: _Optional[int] = ..., request_token: _Optional[int] = ..., returns_binding: bool = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., init: _Optional[_Union[InitRequest, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespaceRequest, _Mapping]] = ..., list_namespaces: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., delete_namespace: _Optional[_Union[NamespaceName, _Mapping]] = ..., resize_namespace: _Optional[_Union[ResizeNamespaceRequest, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespaceRequest, _Mapping]] = ..., transfer_primary: _Optional[_Union[TransferPrimaryRequest, _Mapping]] = ..., drain_node: _Optional[_Union[NodeName, _Mapping]] = ..., remove_node: _Optional[_Union[RemoveNodeRequest, _Mapping]] = ..., set_balancer: _Optional[_Union[SetBalancerRequest, _Mapping]] = ..., force_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., import_keys: _Optional[_Union[ImportKeysRequest, _Mapping]] = ..., finish_restore: _Optional[_Union[FinishRestoreRequest, _Mapping]] = ..., resume_node: _Optional[_Union[NodeName, _Mapping]] = ...) -> None: ...
+    confirm_restart: _failure_pb2.Empty
+    allocate_process_number: NamespaceName
+    preview_recovery: NamespaceName
+    export_replica: ExportReplicaRequest
+    delete_set_aside_replica: ReplicaName
+    def __init__(self, timeout_millis: _Optional[int] = ..., request_token: _Optional[int] = ..., returns_binding: bool = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., recovery_choice: _Optional[_Union[RecoveryChoice, _Mapping]] = ..., init: _Optional[_Union[InitRequest, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespaceRequest, _Mapping]] = ..., list_namespaces: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., delete_namespace: _Optional[_Union[NamespaceName, _Mapping]] = ..., resize_namespace: _Optional[_Union[ResizeNamespaceRequest, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespaceRequest, _Mapping]] = ..., transfer_primary: _Optional[_Union[TransferPrimaryRequest, _Mapping]] = ..., drain_node: _Optional[_Union[NodeName, _Mapping]] = ..., remove_node: _Optional[_Union[RemoveNodeRequest, _Mapping]] = ..., set_balancer: _Optional[_Union[SetBalancerRequest, _Mapping]] = ..., force_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., import_keys: _Optional[_Union[ImportKeysRequest, _Mapping]] = ..., finish_restore: _Optional[_Union[FinishRestoreRequest, _Mapping]] = ..., resume_node: _Optional[_Union[NodeName, _Mapping]] = ..., confirm_restart: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., allocate_process_number: _Optional[_Union[NamespaceName, _Mapping]] = ..., preview_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., export_replica: _Optional[_Union[ExportReplicaRequest, _Mapping]] = ..., delete_set_aside_replica: _Optional[_Union[ReplicaName, _Mapping]] = ...) -> None: ...
 
 class RequestBinding(_message.Message):
     __slots__ = ("group_id", "intent_version", "process_id")
@@ -60,18 +72,115 @@ class RequestBinding(_message.Message):
     def __init__(self, group_id: _Optional[int] = ..., intent_version: _Optional[int] = ..., process_id: _Optional[int] = ...) -> None: ...
 
 class AdminResponse(_message.Message):
-    __slots__ = ("done", "status", "namespaces", "route", "binding")
+    __slots__ = ("done", "status", "namespaces", "route", "binding", "process_number", "recovery_preview", "exported_page")
     DONE_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     NAMESPACES_FIELD_NUMBER: _ClassVar[int]
     ROUTE_FIELD_NUMBER: _ClassVar[int]
     BINDING_FIELD_NUMBER: _ClassVar[int]
+    PROCESS_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    RECOVERY_PREVIEW_FIELD_NUMBER: _ClassVar[int]
+    EXPORTED_PAGE_FIELD_NUMBER: _ClassVar[int]
     done: _failure_pb2.Empty
     status: ClusterStatus
     namespaces: NamespaceList
     route: _failure_pb2.Route
     binding: RequestBinding
-    def __init__(self, done: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., status: _Optional[_Union[ClusterStatus, _Mapping]] = ..., namespaces: _Optional[_Union[NamespaceList, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ...) -> None: ...
+    process_number: int
+    recovery_preview: RecoveryPreview
+    exported_page: ExportedPage
+    def __init__(self, done: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., status: _Optional[_Union[ClusterStatus, _Mapping]] = ..., namespaces: _Optional[_Union[NamespaceList, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., process_number: _Optional[int] = ..., recovery_preview: _Optional[_Union[RecoveryPreview, _Mapping]] = ..., exported_page: _Optional[_Union[ExportedPage, _Mapping]] = ...) -> None: ...
+
+class SurvivingLog(_message.Message):
+    __slots__ = ("group_id", "node", "commit_number", "op_number")
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    OP_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    group_id: int
+    node: str
+    commit_number: int
+    op_number: int
+    def __init__(self, group_id: _Optional[int] = ..., node: _Optional[str] = ..., commit_number: _Optional[int] = ..., op_number: _Optional[int] = ...) -> None: ...
+
+class UncommittedChanges(_message.Message):
+    __slots__ = ("changes", "total_count")
+    class Change(_message.Message):
+        __slots__ = ("key", "is_deletion")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        IS_DELETION_FIELD_NUMBER: _ClassVar[int]
+        key: bytes
+        is_deletion: bool
+        def __init__(self, key: _Optional[bytes] = ..., is_deletion: bool = ...) -> None: ...
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_COUNT_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[UncommittedChanges.Change]
+    total_count: int
+    def __init__(self, changes: _Optional[_Iterable[_Union[UncommittedChanges.Change, _Mapping]]] = ..., total_count: _Optional[int] = ...) -> None: ...
+
+class RecoveryPreview(_message.Message):
+    __slots__ = ("log", "uncommitted", "absent_members", "outdated_nodes")
+    LOG_FIELD_NUMBER: _ClassVar[int]
+    UNCOMMITTED_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    OUTDATED_NODES_FIELD_NUMBER: _ClassVar[int]
+    log: SurvivingLog
+    uncommitted: UncommittedChanges
+    absent_members: _containers.RepeatedScalarFieldContainer[str]
+    outdated_nodes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., uncommitted: _Optional[_Union[UncommittedChanges, _Mapping]] = ..., absent_members: _Optional[_Iterable[str]] = ..., outdated_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class RecoveryChoice(_message.Message):
+    __slots__ = ("expected_log", "drop_uncommitted")
+    EXPECTED_LOG_FIELD_NUMBER: _ClassVar[int]
+    DROP_UNCOMMITTED_FIELD_NUMBER: _ClassVar[int]
+    expected_log: SurvivingLog
+    drop_uncommitted: bool
+    def __init__(self, expected_log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., drop_uncommitted: bool = ...) -> None: ...
+
+class ReplicaName(_message.Message):
+    __slots__ = ("node", "group_id")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    group_id: int
+    def __init__(self, node: _Optional[str] = ..., group_id: _Optional[int] = ...) -> None: ...
+
+class SetAsideReplica(_message.Message):
+    __slots__ = ("group_id", "namespace", "epoch", "op_number", "size_bytes", "is_running")
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    OP_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    IS_RUNNING_FIELD_NUMBER: _ClassVar[int]
+    group_id: int
+    namespace: str
+    epoch: int
+    op_number: int
+    size_bytes: int
+    is_running: bool
+    def __init__(self, group_id: _Optional[int] = ..., namespace: _Optional[str] = ..., epoch: _Optional[int] = ..., op_number: _Optional[int] = ..., size_bytes: _Optional[int] = ..., is_running: bool = ...) -> None: ...
+
+class ExportReplicaRequest(_message.Message):
+    __slots__ = ("replica", "export_id", "from_key")
+    REPLICA_FIELD_NUMBER: _ClassVar[int]
+    EXPORT_ID_FIELD_NUMBER: _ClassVar[int]
+    FROM_KEY_FIELD_NUMBER: _ClassVar[int]
+    replica: ReplicaName
+    export_id: int
+    from_key: bytes
+    def __init__(self, replica: _Optional[_Union[ReplicaName, _Mapping]] = ..., export_id: _Optional[int] = ..., from_key: _Optional[bytes] = ...) -> None: ...
+
+class ExportedPage(_message.Message):
+    __slots__ = ("keys", "revision", "source")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    keys: _lifecycle_pb2.ImportRequest
+    revision: int
+    source: BackupSource
+    def __init__(self, keys: _Optional[_Union[_lifecycle_pb2.ImportRequest, _Mapping]] = ..., revision: _Optional[int] = ..., source: _Optional[_Union[BackupSource, _Mapping]] = ...) -> None: ...
 
 class NamespaceName(_message.Message):
     __slots__ = ("namespace",)
@@ -220,7 +329,7 @@ class ClusterStatus(_message.Message):
     def __init__(self, cluster_id: _Optional[int] = ..., reporting_node: _Optional[str] = ..., balancer_paused: bool = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., catalog: _Optional[_Union[NamespaceStatus, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "http_address", "resources", "feature_level", "busiest_clients")
+    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "disk_id", "http_address", "resources", "feature_level", "busiest_clients")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
@@ -229,6 +338,8 @@ class NodeStatus(_message.Message):
     PRIMARY_COUNT_FIELD_NUMBER: _ClassVar[int]
     STALE_GROUP_IDS_FIELD_NUMBER: _ClassVar[int]
     ETCD_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    SET_ASIDE_REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    DISK_ID_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     RESOURCES_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
@@ -241,11 +352,13 @@ class NodeStatus(_message.Message):
     primary_count: int
     stale_group_ids: _containers.RepeatedScalarFieldContainer[int]
     etcd_addresses: _containers.RepeatedScalarFieldContainer[str]
+    set_aside_replicas: _containers.RepeatedCompositeFieldContainer[SetAsideReplica]
+    disk_id: int
     http_address: str
     resources: _containers.RepeatedCompositeFieldContainer[ResourceUsage]
     feature_level: int
     busiest_clients: _containers.RepeatedCompositeFieldContainer[ClientRate]
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., disk_id: _Optional[int] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ...) -> None: ...
 
 class ClientRate(_message.Message):
     __slots__ = ("name", "address", "requests_per_second")

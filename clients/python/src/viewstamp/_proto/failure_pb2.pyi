@@ -36,6 +36,8 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     UNAUTHENTICATED: _ClassVar[FailureCode]
     PERMISSION_DENIED: _ClassVar[FailureCode]
     UNSUPPORTED: _ClassVar[FailureCode]
+    INSTANCE_REPLACED: _ClassVar[FailureCode]
+    INSTANCE_IN_USE: _ClassVar[FailureCode]
 FAILURE_REASON_UNSPECIFIED: FailureReason
 REQUEST_TOO_LARGE: FailureReason
 DUPLICATE_KEY: FailureReason
@@ -61,13 +63,15 @@ HANDSHAKE_MISMATCH: FailureCode
 UNAUTHENTICATED: FailureCode
 PERMISSION_DENIED: FailureCode
 UNSUPPORTED: FailureCode
+INSTANCE_REPLACED: FailureCode
+INSTANCE_IN_USE: FailureCode
 
 class Empty(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ("code", "message", "route", "retry_delay_millis", "reason", "compact_revision", "compacted_changes", "last_confirmation_number")
+    __slots__ = ("code", "message", "route", "retry_delay_millis", "reason", "compact_revision", "compacted_changes", "last_confirmation_number", "release_barrier")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     ROUTE_FIELD_NUMBER: _ClassVar[int]
@@ -76,6 +80,7 @@ class Failure(_message.Message):
     COMPACT_REVISION_FIELD_NUMBER: _ClassVar[int]
     COMPACTED_CHANGES_FIELD_NUMBER: _ClassVar[int]
     LAST_CONFIRMATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_BARRIER_FIELD_NUMBER: _ClassVar[int]
     code: FailureCode
     message: str
     route: Route
@@ -84,7 +89,8 @@ class Failure(_message.Message):
     compact_revision: int
     compacted_changes: CompactedChanges
     last_confirmation_number: int
-    def __init__(self, code: _Optional[_Union[FailureCode, str]] = ..., message: _Optional[str] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., retry_delay_millis: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., compact_revision: _Optional[int] = ..., compacted_changes: _Optional[_Union[CompactedChanges, _Mapping]] = ..., last_confirmation_number: _Optional[int] = ...) -> None: ...
+    release_barrier: int
+    def __init__(self, code: _Optional[_Union[FailureCode, str]] = ..., message: _Optional[str] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., retry_delay_millis: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., compact_revision: _Optional[int] = ..., compacted_changes: _Optional[_Union[CompactedChanges, _Mapping]] = ..., last_confirmation_number: _Optional[int] = ..., release_barrier: _Optional[int] = ...) -> None: ...
 
 class CompactedChanges(_message.Message):
     __slots__ = ("start_revision", "max_deletion_revision")

@@ -34,7 +34,7 @@ SHARD_RESIGN_REASON_RELEASE_TIMED_OUT: ShardResignReason
 SHARD_RESIGN_REASON_DECLINED: ShardResignReason
 
 class JoinShardSetRequest(_message.Message):
-    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere")
+    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -48,6 +48,7 @@ class JoinShardSetRequest(_message.Message):
     RELEASE_TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     START_MICROS_FIELD_NUMBER: _ClassVar[int]
     STARTED_ELSEWHERE_FIELD_NUMBER: _ClassVar[int]
+    PROCESS_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
     shard_count: int
     session: _sessions_pb2.SessionRef
@@ -61,17 +62,32 @@ class JoinShardSetRequest(_message.Message):
     release_timeout_millis: int
     start_micros: int
     started_elsewhere: bool
-    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ...) -> None: ...
+    process: ProcessIdentity
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ...) -> None: ...
+
+class ProcessIdentity(_message.Message):
+    __slots__ = ("id", "number", "start_generation", "predecessor_id")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    START_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    PREDECESSOR_ID_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    number: int
+    start_generation: int
+    predecessor_id: int
+    def __init__(self, id: _Optional[int] = ..., number: _Optional[int] = ..., start_generation: _Optional[int] = ..., predecessor_id: _Optional[int] = ...) -> None: ...
 
 class ShardMembershipInfo(_message.Message):
-    __slots__ = ("member_id", "incarnation", "start_micros")
+    __slots__ = ("member_id", "incarnation", "start_micros", "predecessor_id")
     MEMBER_ID_FIELD_NUMBER: _ClassVar[int]
     INCARNATION_FIELD_NUMBER: _ClassVar[int]
     START_MICROS_FIELD_NUMBER: _ClassVar[int]
+    PREDECESSOR_ID_FIELD_NUMBER: _ClassVar[int]
     member_id: int
     incarnation: int
     start_micros: int
-    def __init__(self, member_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., start_micros: _Optional[int] = ...) -> None: ...
+    predecessor_id: int
+    def __init__(self, member_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., start_micros: _Optional[int] = ..., predecessor_id: _Optional[int] = ...) -> None: ...
 
 class LeaveShardSetRequest(_message.Message):
     __slots__ = ("shard_set", "session")

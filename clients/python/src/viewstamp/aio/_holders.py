@@ -2,69 +2,24 @@
 
 import asyncio
 import inspect
-import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
 
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.nodes import logger
 from viewstamp.aio._lease import Lease, shard_callback_task
+from viewstamp.aio._process import ProcessRecord
 from viewstamp.aio.leadership import Leadership
-from viewstamp.errors import NotAppliedError, SessionEndedError
 from viewstamp.grants import LossReason
 from viewstamp.shards import ShardListener, ShardOptions
-
-
-@dataclass
-class ProcessIdentity:
-    """The joins of one client with one instance id. Only the first may displace another process."""
-
-    start_micros: int = 0
-    first_namespace: str = ""
-    incarnations: dict[str, int] = field(default_factory=dict)
-    has_first_join_failed: bool = False
-    is_replaced: bool = False
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-
-    async def execute_join(
-        self, lease: Lease, request: proto.JoinShardSetRequest
-    ) -> proto.ShardMembershipInfo | None:
-        """Returns None if a later process has taken over the instance id."""
-        namespace = lease.channel.namespace
-        async with self.lock:
-            lease.check_open()
-            is_first_join = not self.incarnations
-            if is_first_join:
-                self.first_namespace, self.start_micros = namespace, time.time_ns() // 1000
-            # Namespaces share no order of incarnations, so a replaced process ranks last.
-            request.incarnation = self.incarnations.get(namespace, 1 if self.is_replaced else 0)
-            request.start_micros = self.start_micros
-            request.started_elsewhere = (
-                self.has_first_join_failed or namespace != self.first_namespace
-            )
-            try:
-                result = await lease.execute_command(proto.Command(join_shard_set=request))
-            except NotAppliedError as error:
-                is_replaced = error.code == "ALREADY_EXISTS" and not is_first_join
-                # A join that has ended with its session may have executed before.
-                if is_replaced or isinstance(error, SessionEndedError):
-                    self.incarnations[namespace] = request.incarnation or lease.reference.generation
-                    self.has_first_join_failed |= is_first_join
-                if not is_replaced:
-                    raise
-                logger.info("the join of shard set %r was refused: %s", request.shard_set, error)
-                return None
-            self.incarnations[namespace] = result.membership.incarnation
-            self.start_micros = max(self.start_micros, result.membership.start_micros)
-            return result.membership
 
 
 class ShardRegistry:
     """The state that the memberships of all sessions of one client share."""
 
     def __init__(self) -> None:
-        self.identities: dict[str, ProcessIdentity] = {}
+        # By instance id.
+        self.processes: dict[str, ProcessRecord] = {}
         # By namespace, shard's election and worker name: the latest holder with unfinished work.
         self.holders: dict[tuple[str, str, bytes], ShardHolder] = {}
 

@@ -89,12 +89,11 @@ def connect(
 
 
 def _read_tls_variables() -> Tls | None:
-    ca_file, certificate_file, key_file = (
-        os.environ.get(f"VIEWSTAMP_TLS_{name}") or None for name in ("CA", "CERTIFICATE", "KEY")
-    )
-    if ca_file is None and (certificate_file or key_file):
-        raise InvalidArgumentError("a client certificate needs the variable VIEWSTAMP_TLS_CA")
-    return None if ca_file is None else Tls(ca_file, certificate_file, key_file)
+    names = ("CA", "CERTIFICATE", "KEY", "REVOCATION_LIST")
+    ca_file, *other_files = (os.environ.get(f"VIEWSTAMP_TLS_{name}") or None for name in names)
+    if ca_file is None and any(other_files):
+        raise InvalidArgumentError("the other VIEWSTAMP_TLS_ variables need VIEWSTAMP_TLS_CA")
+    return None if ca_file is None else Tls(ca_file, *other_files)
 
 
 def _read_token_variables() -> str | None:

@@ -6,8 +6,9 @@ from itertools import islice
 from typing import Self
 
 from viewstamp import _proto as proto
-from viewstamp.aio._holders import ProcessIdentity, ShardHolder, ShardRegistry, run_callback
+from viewstamp.aio._holders import ShardHolder, ShardRegistry, run_callback
 from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
+from viewstamp.aio._process import ProcessRecord
 from viewstamp.aio.leadership import Leadership
 from viewstamp.errors import InvalidArgumentError, NotAppliedError, OutcomeUnknownError
 from viewstamp.grants import FencingToken, LossReason
@@ -152,8 +153,12 @@ class ShardMembership:
         self._lease.check_open()
         if self._leave_requested.is_set():
             return
-        if self._request.instance_id:
-            info = await self._get_identity().execute_join(self._lease, self._request)
+        if instance_id := self._request.instance_id:
+            if instance_id not in self._registry.processes:
+                self._registry.processes[instance_id] = ProcessRecord(self._lease)
+            info = await self._registry.processes[instance_id].execute_join(
+                self._lease, self._request, self._leave_requested, self._timeout
+            )
         else:
             command = proto.Command(join_shard_set=self._request)
             info = (await self._lease.execute_command(command)).membership
@@ -161,9 +166,6 @@ class ShardMembership:
         if info is None or info.member_id in self._replaced_member_ids:
             self._record_replacement()
         self._schedule_delivery()
-
-    def _get_identity(self) -> ProcessIdentity:
-        return self._registry.identities.setdefault(self._request.instance_id, ProcessIdentity())
 
     def _create_leave_request(self) -> proto.LeaveShardSetRequest:
         return proto.LeaveShardSetRequest(
@@ -190,7 +192,7 @@ class ShardMembership:
             self._record_replacement()
 
     def _record_replacement(self) -> None:
-        self._is_replaced = self._get_identity().is_replaced = True
+        self._is_replaced = True
         self._start_leave(LossReason.RELEASE_REQUESTED)
 
     # Grants

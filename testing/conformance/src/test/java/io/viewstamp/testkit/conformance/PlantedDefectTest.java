@@ -27,7 +27,7 @@ class PlantedDefectTest {
     @CsvSource({
         "RETRY_WITH_NEW_NUMBER, lost-responses, DUPLICATED_WRITE",
         "LATE_WATCH_RESUMPTION, watch-resumption, WATCH_GAP",
-        "DEADLINE_FROM_RESPONSE, leadership-deadline, ms after the TTL since the last renewal was sent",
+        "DEADLINE_FROM_RESPONSE, delayed-renewal, ms after the TTL since the last renewal was sent",
     })
     void caseReportsTheDefect(Defect defect, String caseName, String expectedViolation) {
         List<String> violations = suite.runCases(List.of(Cases.findCase(caseName)), defect, _ -> {})

@@ -22,12 +22,14 @@ import io.viewstamp.security.TlsFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Executes the commands of docs/development/conformance.md with the Java client. */
@@ -107,9 +109,14 @@ public final class JavaAdapter {
             case "watch" -> register(id, watch(command, events));
             case "open_session" -> openSession(command, id, events);
             case "campaign" -> campaign(getTarget(command, Session.class).campaignAsync(election, value), id, events);
-            case "is_leader" ->
-                completedFuture(
+            case "is_leader" -> {
+                while (command.has("after_file")
+                        && !Files.exists(Path.of(command.path("after_file").asText()))) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+                yield completedFuture(
                         Map.of("is_leader", getTarget(command, Leadership.class).isLeader()));
+            }
             case "proclaim" ->
                 getTarget(command, Leadership.class).proclaimAsync(value).thenApply(_ -> Map.of());
             case "get_leader" -> getNamespace(command).getLeaderAsync(election).thenApply(JsonCodec::encodeLeader);
@@ -151,6 +158,8 @@ public final class JavaAdapter {
         Path caFile = Path.of(command.path("ca_file").asText());
         String certificateFile = command.path("certificate_file").asText();
         String accessToken = command.path("access_token").asText();
+        String revocationListFile = command.path("revocation_list_file").asText();
+        Path revocationList = revocationListFile.isEmpty() ? null : Path.of(revocationListFile);
         ClientBuilder builder = ViewstampClient.builder()
                 .endpoints(command.path("endpoints")
                         .valueStream()
@@ -159,11 +168,13 @@ public final class JavaAdapter {
                 .timeout(Duration.ofMillis(command.path("timeout_ms").asLong()))
                 .tls(
                         certificateFile.isEmpty()
-                                ? ClientTls.loadFiles(caFile)
-                                : ClientTls.loadFiles(new TlsFiles(
-                                        caFile,
-                                        Path.of(certificateFile),
-                                        Path.of(command.path("key_file").asText()))));
+                                ? ClientTls.loadFiles(caFile, revocationList)
+                                : ClientTls.loadFiles(
+                                        new TlsFiles(
+                                                caFile,
+                                                Path.of(certificateFile),
+                                                Path.of(command.path("key_file").asText())),
+                                        revocationList));
         ViewstampClient client = (accessToken.isEmpty() ? builder : builder.accessToken(() -> accessToken)).build();
         return new Connection(
                 client, client.getNamespace(command.path("namespace").asText()));
@@ -244,6 +255,9 @@ public final class JavaAdapter {
         ShardOptions options = ShardOptions.defaults();
         if (command.has("instance_id")) {
             options = options.withInstanceId(command.path("instance_id").asText());
+        }
+        if (command.has("max_shards")) {
+            options = options.withMaxShards(command.path("max_shards").asInt());
         }
         if (command.has("weight")) {
             options = options.withWeight(command.path("weight").asInt());

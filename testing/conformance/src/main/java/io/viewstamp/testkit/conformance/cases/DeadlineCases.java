@@ -2,19 +2,25 @@ package io.viewstamp.testkit.conformance.cases;
 
 import static io.viewstamp.testkit.conformance.fixture.Checks.checkEqual;
 import static io.viewstamp.testkit.conformance.fixture.Checks.checkTrue;
+import static io.viewstamp.testkit.conformance.fixture.Checks.sleepFor;
 import static io.viewstamp.testkit.conformance.fixture.Checks.waitUntil;
 
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.testkit.conformance.fixture.AdapterProcess;
 import io.viewstamp.testkit.conformance.fixture.CaseContext;
+import io.viewstamp.testkit.conformance.fixture.Checks;
 import io.viewstamp.testkit.conformance.fixture.Invocation;
 import io.viewstamp.testkit.conformance.fixture.RecordingClient;
 import io.viewstamp.testkit.conformance.fixture.RemoteCandidate;
 import io.viewstamp.testkit.conformance.fixture.RemoteWorker;
 import io.viewstamp.testkit.conformance.proxy.Interceptor;
 import io.viewstamp.testkit.conformance.proxy.ProxiedConnection;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,32 +34,76 @@ final class DeadlineCases {
 
     private DeadlineCases() {}
 
-    /** Lets one more renewal reach a node, delays its response, and drops all later renewals. */
-    private static final class LastRenewal implements Interceptor {
-        /** Below the time that remains of the previous renewal's deadline, and far above the drift margin. */
-        private static final Duration RESPONSE_DELAY = TTL.multipliedBy(45).dividedBy(100);
+    /** Delays the responses to renewals, and drops all renewals once it is closed. */
+    private static final class DelayedRenewals implements Interceptor {
+        private final Duration delay;
+        private final boolean forwardsRetries;
+        private final List<Request> forwardedRequests = new ArrayList<>();
+        private long lastArrivalNanos;
+        private boolean isClosed;
 
-        final CompletableFuture<Long> arrivalNanos = new CompletableFuture<>();
+        /** With {@code forwardsRetries} it closes when it answers the latest attempt, and otherwise at the first attempt. */
+        DelayedRenewals(Duration delay, boolean forwardsRetries) {
+            this.delay = delay;
+            this.forwardsRetries = forwardsRetries;
+        }
 
         @Override
         public void onRequest(ProxiedConnection connection, Request request) {
-            if (!request.hasRenewSessions() || arrivalNanos.complete(System.nanoTime())) {
+            if (!request.hasRenewSessions() || tryForward(request)) {
                 connection.sendToNode(request);
             }
         }
 
         @Override
         public void onResponse(ProxiedConnection connection, Request request, Response response) {
-            if (response.hasRenewSessions()) {
-                CompletableFuture.delayedExecutor(RESPONSE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-                        .execute(() -> connection.sendToClient(response));
-            } else {
+            if (!response.hasRenewSessions()) {
                 connection.sendToClient(response);
+                return;
             }
+            CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> {
+                        closeIfLatest(request);
+                        connection.sendToClient(response);
+                    });
+        }
+
+        synchronized boolean hasForwarded() {
+            return !forwardedRequests.isEmpty();
+        }
+
+        /** Returns when the last forwarded renewal arrived. */
+        synchronized long close() {
+            isClosed = true;
+            return lastArrivalNanos;
+        }
+
+        private synchronized boolean tryForward(Request request) {
+            if (isClosed) {
+                return false;
+            }
+            forwardedRequests.add(request);
+            lastArrivalNanos = System.nanoTime();
+            isClosed = !forwardsRetries;
+            return true;
+        }
+
+        private synchronized void closeIfLatest(Request request) {
+            isClosed |= hasForwarded() && forwardedRequests.getLast().equals(request);
         }
     }
 
-    static void checkLeadershipDeadline(CaseContext context) {
+    /** For a client that keeps waiting for an attempt. The delay is below what remains of the previous deadline. */
+    static void checkDelayedRenewal(CaseContext context) {
+        checkDeadline(context, new DelayedRenewals(TTL.multipliedBy(45).dividedBy(100), false));
+    }
+
+    /** For a client that abandons a late attempt, and gives each further one more time. */
+    static void checkRetriedRenewal(CaseContext context) {
+        checkDeadline(context, new DelayedRenewals(TTL.dividedBy(5), true));
+    }
+
+    private static void checkDeadline(CaseContext context, DelayedRenewals renewals) {
         RecordingClient other = context.connect();
         Invocation otherSession = other.openSession();
         RecordingClient client = context.connectThroughProxy();
@@ -62,34 +112,85 @@ final class DeadlineCases {
         leader.awaitToken();
         // The emulated defect has a deadline only after the response to a renewal.
         awaitRenewal(client);
-        LastRenewal renewal = new LastRenewal();
-        client.getProxy().setInterceptor(renewal);
+        client.getProxy().setInterceptor(renewals);
         RemoteCandidate successor = other.startCampaign(otherSession, "e");
-        waitUntil("a renewal", renewal.arrivalNanos::isDone);
+        waitUntil("a renewal", renewals::hasForwarded);
 
-        // The cluster may grant a successor one TTL after that renewal, however late its response has arrived.
-        long limitNanos = renewal.arrivalNanos.join() + TTL.toNanos();
-        AtomicLong lastLeadingNanos = new AtomicLong(limitNanos);
-        waitUntil("the end of the leadership", () -> {
+        // A client that accepts late responses and sends overlapping attempts never lets the proxy close by itself.
+        long closeNanos = System.nanoTime() + TTL.toNanos() / 2;
+        long lastLeadingNanos = awaitLoss(leader, () -> {
+            if (System.nanoTime() - closeNanos > 0) {
+                renewals.close();
+            }
             if (successor.getHandle().isDone()) {
                 successor.sampleLeadership();
             }
+        });
+        checkWithinTtl(lastLeadingNanos, renewals.close(), "the last renewal");
+        other.call(successor.createFencedPut("k", "successor"));
+        client.start(leader.createFencedPut("k", "stale")).awaitError("fenced", "");
+    }
+
+    /** The client gets the stored result of its first attempt 3 s later, and no renewal succeeds. */
+    static void checkRetriedOpening(CaseContext context) {
+        RecordingClient client = context.connectThroughProxy();
+        client.put("k", "connected");
+        CompletableFuture<Long> arrivalNanos = new CompletableFuture<>();
+        client.getProxy().setInterceptor(new Interceptor() {
+            @Override
+            public void onRequest(ProxiedConnection connection, Request request) {
+                if (request.getWrite().getCommand().hasOpenSession()) {
+                    arrivalNanos.complete(System.nanoTime());
+                }
+                if (!request.hasRenewSessions()) {
+                    connection.sendToNode(request);
+                }
+            }
+
+            @Override
+            public void onResponse(ProxiedConnection connection, Request request, Response response) {
+                if (response.getWrite().hasSession() && System.nanoTime() - arrivalNanos.join() < TTL.toNanos() / 3) {
+                    connection.sendFailure(
+                            response.getId(),
+                            Failure.newBuilder()
+                                    .setCode(FailureCode.OUTCOME_UNKNOWN)
+                                    .setRetryDelayMillis(200));
+                } else {
+                    connection.sendToClient(response);
+                }
+            }
+        });
+        RemoteCandidate leader = client.startCampaign(client.openSession(TTL), "e");
+        // After a stall the session can expire before the client has led.
+        if (leader.getHandle().awaitResponse().has("result")) {
+            checkWithinTtl(awaitLoss(leader, () -> {}), arrivalNanos.join(), "open_session");
+        }
+    }
+
+    /** Returns the last time at which the client is known to have led. */
+    private static long awaitLoss(RemoteCandidate leader, Runnable beforeSample) {
+        AtomicLong lastLeadingNanos = new AtomicLong(System.nanoTime() - Checks.TIMEOUT.toNanos());
+        waitUntil("the end of the leadership", () -> {
+            beforeSample.run();
             long sentNanos = System.nanoTime();
             boolean isLeader = leader.sampleLeadership();
             lastLeadingNanos.set(isLeader ? sentNanos : lastLeadingNanos.get());
             return !isLeader;
         });
-        long excessMillis = TimeUnit.NANOSECONDS.toMillis(lastLeadingNanos.get() - limitNanos);
+        leader.awaitLossReason();
+        return lastLeadingNanos.get();
+    }
+
+    /** The cluster may grant a successor one TTL after a request has arrived, however late its response is. */
+    private static void checkWithinTtl(long lastLeadingNanos, long arrivalNanos, String request) {
+        long excessMillis = TimeUnit.NANOSECONDS.toMillis(lastLeadingNanos - arrivalNanos) - TTL.toMillis();
         checkTrue(
                 excessMillis <= 0,
-                "is_leader was true " + excessMillis + " ms after the TTL since the last renewal was sent");
-        leader.awaitLossReason();
-        other.call(successor.createFencedPut("k", "successor"));
-        client.start(leader.createFencedPut("k", "stale")).awaitError("fenced", "");
+                "is_leader was true " + excessMillis + " ms after the TTL since " + request + " was sent");
     }
 
     /** The renewals keep the session alive, but their responses return only after the deadline. */
-    static void checkLateRenewal(CaseContext context) {
+    static void checkLostGrants(CaseContext context) {
         RecordingClient client = context.connectThroughProxy();
         Invocation session = client.openSession(TTL);
         RemoteCandidate leader = client.startCampaign(session, "e");
@@ -134,14 +235,17 @@ final class DeadlineCases {
         RemoteWorker worker = new RemoteWorker(paused, session);
         leader.awaitToken();
         worker.awaitShardCount(RemoteWorker.SHARD_COUNT);
+        // The pause falls within this command, so an event loop runs no timer between the pause and the check.
+        Path resumedFile = context.getTemporaryFile("resumed");
+        Invocation isLeader = leader.getHandle().send("is_leader", "after_file", resumedFile.toString());
+        sleepFor(Duration.ofMillis(500));
         adapter.sendSignal("STOP");
 
         RecordingClient other = context.connect();
         Invocation otherSession = other.openSession();
         other.call(other.startCampaign(otherSession, "e").createFencedPut("k", "successor"));
         new RemoteWorker(other, otherSession).awaitShardCount(RemoteWorker.SHARD_COUNT);
-        // These commands are in the pipe when the process resumes, so they may precede its timers.
-        Invocation isLeader = leader.getHandle().send("is_leader");
+        context.writeFile(resumedFile, "");
         Invocation ownedShards = worker.getHandle().send("get_owned_shards");
         Invocation stalePut = paused.start(leader.createFencedPut("k", "stale"));
         adapter.sendSignal("CONT");

@@ -9,10 +9,12 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.security.TlsFiles;
 import io.viewstamp.testkit.cluster.PortAllocator;
 import io.viewstamp.testkit.conformance.fixture.CaseContext;
+import io.viewstamp.testkit.conformance.fixture.Certificates;
 import io.viewstamp.testkit.conformance.fixture.Invocation;
 import io.viewstamp.testkit.conformance.fixture.RecordingClient;
 import io.viewstamp.testkit.conformance.fixture.SuiteCluster;
 import io.viewstamp.testkit.history.Call;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +72,15 @@ final class ErrorCases {
         Invocation impostor = sendPut(
                 context,
                 "endpoints",
-                context.startProxy(cluster.getWorkerFiles()).getEndpoints());
+                context.startProxy(cluster.getImpostorFiles()).getEndpoints());
+
+        Path revocationList = context.getTemporaryFile("revoked");
+        context.writeFile(
+                revocationList, "# the proxy\nserial=" + Certificates.readSerialNumber(cluster.getProxyFiles()) + "\n");
+        List<String> revokedEndpoints =
+                context.startProxy(cluster.getProxyFiles()).getEndpoints();
+        Invocation revoked =
+                sendPut(context, "endpoints", revokedEndpoints, "revocation_list_file", revocationList.toString());
 
         Invocation reader =
                 context.sendConnect("certificate_file", "", "key_file", "", "access_token", cluster.getReaderToken());
@@ -81,6 +91,7 @@ final class ErrorCases {
         unknownCa.awaitError("unauthenticated", "certificate");
         foreignCertificate.awaitError("unauthenticated", "certificate");
         wrongToken.awaitError("unauthenticated", "token");
+        revoked.awaitError("unauthenticated", "revoked");
         impostor.awaitError("unauthenticated", "certificate");
         checkEqual(
                 "the number of keys",

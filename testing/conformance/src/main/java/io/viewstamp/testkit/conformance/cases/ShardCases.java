@@ -104,7 +104,7 @@ final class ShardCases {
         predecessor.awaitShardCount(0);
         Map<Integer, Long> tokens = successor.sampleOwnedShards();
 
-        // Only the first join of a process displaces the holder of its instance id.
+        // A predecessor never displaces its successor.
         oldSession.call("close");
         RemoteWorker returned = new RemoteWorker(oldClient, oldClient.openSession(), "instance_id", "pod-1");
         returned.getHandle().awaitEvent("replaced");
@@ -119,23 +119,25 @@ final class ShardCases {
                 "the count of an absent set",
                 observer.awaitEvent("owners").path("shard_count").asInt(),
                 0);
-        RemoteWorker light = join(context);
+        RemoteWorker light = join(context, "max_shards", 2);
         RemoteWorker heavy = join(context, "weight", 3);
         light.awaitShardCount(2);
         heavy.awaitShardCount(6);
         awaitOwners(observer, List.of(light, heavy));
-        light.getHandle().call("close");
-        heavy.awaitShardCount(ALL_SHARDS);
-        awaitOwners(observer, List.of(heavy));
+        heavy.getHandle().call("close");
+        awaitOwners(observer, List.of(light));
+        RemoteWorker last = join(context);
+        last.awaitShardCount(6);
+        awaitOwners(observer, List.of(light, last));
 
-        // The owners disappear while the stream is interrupted, so the new stream does not mention their shards.
+        // An owner leaves while the stream is interrupted, so the new stream does not mention its shards.
         router.getProxy().setInterceptor(new Interceptor() {
             @Override
             public void onResponse(ProxiedConnection connection, Request request, Response response) {}
         });
-        heavy.getHandle().call("close");
+        last.getHandle().call("close");
         router.getProxy().restartWith(Interceptor.FORWARD);
-        awaitOwners(observer, List.of());
+        awaitOwners(observer, List.of(light));
     }
 
     /** Waits until the observer's latest table has exactly the shards, tokens and names of {@code workers}. */

@@ -20,6 +20,7 @@ import io.viewstamp.testkit.conformance.proxy.ProxiedConnection;
 import io.viewstamp.testkit.history.Call;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -63,17 +64,19 @@ final class WatchCases {
     /** The connection closes after each of the first fragments of one large revision. */
     static void checkFragments(CaseContext context) {
         Namespace reference = context.getReferenceNamespace();
-        List<String> keys = IntStream.range(1000, 1600)
-                .mapToObj(index -> "k/" + index + "x".repeat(2000))
+        List<String> keys = IntStream.range(1000, 6000)
+                .mapToObj(index -> "k/" + index + "x".repeat(500))
                 .toList();
         keys.stream().map(key -> reference.putAsync(key, "v")).toList().forEach(CompletableFuture::join);
         RecordingClient watcher = context.connectThroughProxy();
         Invocation watch = watcher.getHandle().open("watch", "prefix", "k/", "start_revision", 0L);
         AtomicInteger fragmentCount = new AtomicInteger();
+        AtomicBoolean acceptsFragments = new AtomicBoolean();
         watcher.getProxy().setInterceptor(new Interceptor() {
             @Override
             public void onResponse(ProxiedConnection connection, Request request, Response response) {
                 connection.sendToClient(response);
+                acceptsFragments.compareAndSet(false, request.getWatch().getAcceptFragments());
                 WatchResponse fragment = response.getWatch();
                 if (fragment.getEventsCount() > 0
                         && fragment.getNextChangeIndex() != 0
@@ -84,6 +87,9 @@ final class WatchCases {
         });
         reference.delete(KeyRange.prefix("k/"));
         awaitRevision(watch, reference.put("k/last", "v"));
+        checkTrue(
+                fragmentCount.get() > 0 || !acceptsFragments.get(),
+                "the node sent no fragment, so the case is ineffective");
         List<String> deletedKeys = watch.listEvents("change").stream()
                 .filter(event -> event.path("deleted").asBoolean())
                 .map(event -> event.path("entry").path("key").asText())
