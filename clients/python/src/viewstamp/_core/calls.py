@@ -12,6 +12,11 @@ from viewstamp.errors import ViewstampError
 _MIN_WINDOW = 16
 _MAX_WINDOW = 1024
 
+# The time that a member which answers pings gets for a call. It follows recent long waits.
+_MIN_STALL_SECONDS = 0.5
+_MAX_STALL_SECONDS = 30
+_STALL_MEMORY_SECONDS = 30
+
 # Bounds the bytes that a renewal or a ping waits behind on its connection.
 _MAX_IN_FLIGHT_BYTES = 1 << 20
 
@@ -110,6 +115,8 @@ class CallQueue:
         self._window = _MAX_WINDOW
         self._paused_until = 0.0
         self._overload_count = 0
+        self._stall_seconds = _MIN_STALL_SECONDS
+        self._stall_expiry = 0.0
 
     def add_call(self, call: Call) -> None:
         self.calls[call] = None
@@ -144,7 +151,19 @@ class CallQueue:
         self.in_flight_count -= 1
         self._in_flight_bytes -= call.size
 
-    def record_response(self, now: float) -> None:
+    def is_stalled(self, now: float) -> bool:
+        """Returns True if the current member has answered no call of this queue for too long."""
+        return now - self.waiting_since > self._get_stall_seconds(now)
+
+    def restart_wait(self, now: float) -> None:
+        """Ends the wait at a response or a move. After a long wait, the next may be longer."""
+        # A pause of this process at most doubles the time.
+        wait_seconds = min(
+            now - self.waiting_since, self._get_stall_seconds(now), _MAX_STALL_SECONDS / 2
+        )
+        if wait_seconds > _MIN_STALL_SECONDS / 2:
+            self._stall_seconds = max(2 * wait_seconds, self._get_stall_seconds(now) / 2)
+            self._stall_expiry = now + _STALL_MEMORY_SECONDS
         self.waiting_since = now if self.in_flight_count else math.inf
 
     def record_result(self) -> None:
@@ -159,6 +178,9 @@ class CallQueue:
             self._overload_count += 1
             self._window = max(_MIN_WINDOW, self._window // 2)
         self._paused_until = max(self._paused_until, now + min_delay_seconds)
+
+    def _get_stall_seconds(self, now: float) -> float:
+        return self._stall_seconds if now < self._stall_expiry else _MIN_STALL_SECONDS
 
     def _has_capacity(self, call: Call) -> bool:
         return self.in_flight_count < self._window and self._in_flight_bytes < _MAX_IN_FLIGHT_BYTES

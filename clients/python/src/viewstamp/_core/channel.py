@@ -25,8 +25,6 @@ MAX_REQUEST_BYTES = 1536 * 1024 - 128
 
 _TICK_SECONDS = 0.01
 
-# For a member that answers pings but no call.
-_STALL_SECONDS = 0.5
 _MAX_FAILOVER_COUNT = 6
 
 # How long the calls may lack a working member before any node is asked for the route.
@@ -63,10 +61,12 @@ class Channel:
         self.group_id = 0
         # Each is called with the reason when the current group is deleted or replaced.
         self.group_end_listeners: set[Callable[[str], None]] = set()
+        self._renewals = CallQueue()
+        # Streams of grants, and the registration.
         self._urgent_calls = CallQueue()
         self._writes = WriteQueue()
         self._reads = CallQueue()
-        self._queues = (self._urgent_calls, self._writes, self._reads)
+        self._queues = (self._renewals, self._urgent_calls, self._writes, self._reads)
         self._established_streams: dict[Call, None] = {}
         self._selector: MemberSelector | None = None
         self._resolver: Resolver | None = None
@@ -74,7 +74,7 @@ class Channel:
         self._member: Node | None = None
         self._registration: UnaryCall | None = None
         self._last_refusal = ""
-        # The moves since the last response. Each doubles the time that the next member gets.
+        # The moves since the last response. They lengthen the silence before a ping.
         self._failover_count = 0
         # Since when the calls have had no result.
         self._unserved_since = math.inf
@@ -137,7 +137,9 @@ class Channel:
 
     def _get_queue(self, call: Call) -> CallQueue:
         body = call.request.WhichOneof("body")
-        if body in ("renew_sessions", "watch_grants") or call is self._registration:
+        if body == "renew_sessions":
+            return self._renewals
+        if body == "watch_grants" or call is self._registration:
             return self._urgent_calls
         return self._writes if body == "write" else self._reads
 
@@ -187,7 +189,7 @@ class Channel:
         selector, current = self._selector, self._member
         if selector is None:
             return None
-        is_stalled = self._get_wait_seconds(now) > _STALL_SECONDS * (1 << self._failover_count)
+        is_stalled = any(queue.is_stalled(now) for queue in self._queues)
         if current is not None and is_stalled:
             selector.demote_member(current, now)
         best = selector.select_member(now)
@@ -209,11 +211,8 @@ class Channel:
             return current
         self._member = best
         for queue in self._queues:
-            queue.waiting_since = now if queue.in_flight_count else math.inf
+            queue.restart_wait(now)
         return best
-
-    def _get_wait_seconds(self, now: float) -> float:
-        return now - min(queue.waiting_since for queue in self._queues)
 
     def _run_timer(self) -> None:
         self._timer = None
@@ -222,7 +221,7 @@ class Channel:
             self._expire_calls(now)
         if self._member is not None:
             late_seconds = self._member.get_late_seconds() * (1 << max(0, self._failover_count - 2))
-            if self._get_wait_seconds(now) > late_seconds:
+            if any(now - queue.waiting_since > late_seconds for queue in self._queues):
                 self._member.ping_if_silent(now, late_seconds)
         self._send_calls()
 
@@ -252,7 +251,7 @@ class Channel:
         else:
             self._failover_count = 0
             queue.record_attempt_end(call)
-            queue.record_response(clock.get_time())
+            queue.restart_wait(clock.get_time())
             if is_failure or not call.is_stream:
                 member.forget_request(call.attempt_id)
                 call.node = None

@@ -75,7 +75,7 @@ class ProcessRecord:
         self._has_sent_join = True
 
     async def _request_number(self, pool: NodePool) -> None:
-        """A failed request is not repeated later, because its number could exceed a successor's."""
+        """No later request follows a failure, because its number could exceed a successor's."""
         settled = asyncio.Event()
 
         def on_response(response: proto.Response) -> None:

@@ -18,6 +18,7 @@ public final class Cases {
             new Case("refusal-delay", RetryCases::checkRefusalDelay),
             new Case("evicted-client", RetryCases::checkEvictedClient),
             new Case("silent-member", RetryCases::checkSilentMember),
+            new Case("slow-responses", RetryCases::checkSlowResponses),
             new Case("watch-resumption", WatchCases::checkResumption),
             new Case("watch-fragments", WatchCases::checkFragments),
             new Case("watch-compaction", WatchCases::checkCompaction),

@@ -58,7 +58,7 @@ final class DeadlineCases {
         @Override
         public void onResponse(ProxiedConnection connection, Request request, Response response) {
             if (!response.hasRenewSessions()) {
-                connection.sendToClient(response);
+                sendUnlessSessionEnd(connection, response);
                 return;
             }
             CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)
@@ -163,7 +163,17 @@ final class DeadlineCases {
         RemoteCandidate leader = client.startCampaign(client.openSession(TTL), "e");
         // After a stall the session can expire before the client has led.
         if (leader.getHandle().awaitResponse().has("result")) {
+            DelayedRenewals noRenewals = new DelayedRenewals(Duration.ZERO, false);
+            noRenewals.close();
+            client.getProxy().setInterceptor(noRenewals);
             checkWithinTtl(awaitLoss(leader, () -> {}), arrivalNanos.join(), "open_session");
+        }
+    }
+
+    /** A report of the session's expiry would end the leadership of a client with a wrong deadline just in time. */
+    private static void sendUnlessSessionEnd(ProxiedConnection connection, Response response) {
+        if (response.getFailure().getCode() != FailureCode.SESSION_NOT_FOUND) {
+            connection.sendToClient(response);
         }
     }
 

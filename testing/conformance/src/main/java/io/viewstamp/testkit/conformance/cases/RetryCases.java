@@ -2,6 +2,7 @@ package io.viewstamp.testkit.conformance.cases;
 
 import static io.viewstamp.testkit.conformance.fixture.Checks.checkEqual;
 import static io.viewstamp.testkit.conformance.fixture.Checks.checkTrue;
+import static io.viewstamp.testkit.conformance.fixture.Checks.sleepFor;
 import static io.viewstamp.testkit.conformance.fixture.Checks.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.testkit.conformance.fixture.CaseContext;
 import io.viewstamp.testkit.conformance.fixture.Invocation;
 import io.viewstamp.testkit.conformance.fixture.RecordingClient;
+import io.viewstamp.testkit.conformance.fixture.RemoteCandidate;
 import io.viewstamp.testkit.conformance.proxy.Interceptor;
 import io.viewstamp.testkit.conformance.proxy.ProxiedConnection;
 import io.viewstamp.testkit.history.Call;
@@ -204,6 +206,33 @@ final class RetryCases {
         WatchCases.awaitRevision(watch, context.connect().put("k", "second"));
         client.put("k", "third");
         client.call(Call.get("k"));
+    }
+
+    /** Every member is slow for writes and renewals, and prompt for all else. A fixed timeout per member would abandon each attempt. */
+    static void checkSlowResponses(CaseContext context) {
+        RecordingClient client = context.connectThroughProxy();
+        Invocation session = client.openSession(Duration.ofSeconds(20));
+        RemoteCandidate leader = client.startCampaign(session, "e");
+        leader.awaitToken();
+        client.getProxy().setInterceptor(new Interceptor() {
+            @Override
+            public void onResponse(ProxiedConnection connection, Request request, Response response) {
+                if (response.hasWrite() || response.hasRenewSessions()) {
+                    connection.sendToClientAfter(Duration.ofMillis(1200), response);
+                } else {
+                    connection.sendToClient(response);
+                }
+            }
+        });
+        // The opening's own deadline passes within this time.
+        long endNanos = System.nanoTime() + Duration.ofSeconds(19).toNanos();
+        Invocation write = client.start(leader.createFencedPut("k", "slow"));
+        while (!write.isDone() || System.nanoTime() - endNanos < 0) {
+            client.call(Call.get("k"));
+            checkTrue(leader.sampleLeadership(), "the leader has lost its grant, although each renewal was answered");
+            sleepFor(Duration.ofMillis(50));
+        }
+        write.awaitResult();
     }
 
     private static Failure.Builder createFailure(FailureCode code) {

@@ -11,8 +11,11 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a client through a {@link WireProxy}. A failure of either socket closes both. */
@@ -41,6 +44,10 @@ public final class ProxiedConnection {
     public void sendToClient(Response response) {
         proxy.getEmulator().recordDelivery(response);
         writeFrame(clientSocket, proxy.replaceAddresses(response));
+    }
+
+    public void sendToClientAfter(Duration delay, Response response) {
+        CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS).execute(() -> sendToClient(response));
     }
 
     public void sendFailure(long requestId, Failure.Builder failure) {
