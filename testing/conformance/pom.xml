@@ -18,5 +18,10 @@
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-harness</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

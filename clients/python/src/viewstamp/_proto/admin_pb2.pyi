@@ -8,12 +8,13 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AdminRequest(_message.Message):
-    __slots__ = ("timeout_millis", "request_token", "returns_binding", "binding", "recovery_choice", "init", "status", "create_namespace", "list_namespaces", "delete_namespace", "resize_namespace", "move_namespace", "transfer_primary", "drain_node", "remove_node", "set_balancer", "force_recovery", "import_keys", "finish_restore", "resume_node", "confirm_restart", "allocate_process_number", "preview_recovery", "export_replica", "delete_set_aside_replica")
+    __slots__ = ("timeout_millis", "request_token", "returns_binding", "binding", "recovery_choice", "lock_wait", "init", "status", "create_namespace", "list_namespaces", "delete_namespace", "resize_namespace", "move_namespace", "transfer_primary", "drain_node", "remove_node", "set_balancer", "force_recovery", "import_keys", "finish_restore", "resume_node", "confirm_restart", "allocate_process_number", "preview_recovery", "export_replica", "delete_set_aside_replica")
     TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_TOKEN_FIELD_NUMBER: _ClassVar[int]
     RETURNS_BINDING_FIELD_NUMBER: _ClassVar[int]
     BINDING_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_CHOICE_FIELD_NUMBER: _ClassVar[int]
+    LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
     INIT_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     CREATE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +40,7 @@ class AdminRequest(_message.Message):
     returns_binding: bool
     binding: RequestBinding
     recovery_choice: RecoveryChoice
+    lock_wait: _lifecycle_pb2.LockWaitStatement
     init: InitRequest
     status: StatusRequest
     create_namespace: CreateNamespaceRequest
@@ -59,20 +61,32 @@ class AdminRequest(_message.Message):
     preview_recovery: NamespaceName
     export_replica: ExportReplicaRequest
     delete_set_aside_replica: ReplicaName
-    def __init__(self, timeout_millis: _Optional[int] = ..., request_token: _Optional[int] = ..., returns_binding: bool = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., recovery_choice: _Optional[_Union[RecoveryChoice, _Mapping]] = ..., init: _Optional[_Union[InitRequest, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespaceRequest, _Mapping]] = ..., list_namespaces: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., delete_namespace: _Optional[_Union[NamespaceName, _Mapping]] = ..., resize_namespace: _Optional[_Union[ResizeNamespaceRequest, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespaceRequest, _Mapping]] = ..., transfer_primary: _Optional[_Union[TransferPrimaryRequest, _Mapping]] = ..., drain_node: _Optional[_Union[NodeName, _Mapping]] = ..., remove_node: _Optional[_Union[RemoveNodeRequest, _Mapping]] = ..., set_balancer: _Optional[_Union[SetBalancerRequest, _Mapping]] = ..., force_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., import_keys: _Optional[_Union[ImportKeysRequest, _Mapping]] = ..., finish_restore: _Optional[_Union[FinishRestoreRequest, _Mapping]] = ..., resume_node: _Optional[_Union[NodeName, _Mapping]] = ..., confirm_restart: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., allocate_process_number: _Optional[_Union[NamespaceName, _Mapping]] = ..., preview_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., export_replica: _Optional[_Union[ExportReplicaRequest, _Mapping]] = ..., delete_set_aside_replica: _Optional[_Union[ReplicaName, _Mapping]] = ...) -> None: ...
+    def __init__(self, timeout_millis: _Optional[int] = ..., request_token: _Optional[int] = ..., returns_binding: bool = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., recovery_choice: _Optional[_Union[RecoveryChoice, _Mapping]] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitStatement, _Mapping]] = ..., init: _Optional[_Union[InitRequest, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespaceRequest, _Mapping]] = ..., list_namespaces: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., delete_namespace: _Optional[_Union[NamespaceName, _Mapping]] = ..., resize_namespace: _Optional[_Union[ResizeNamespaceRequest, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespaceRequest, _Mapping]] = ..., transfer_primary: _Optional[_Union[TransferPrimaryRequest, _Mapping]] = ..., drain_node: _Optional[_Union[NodeName, _Mapping]] = ..., remove_node: _Optional[_Union[RemoveNodeRequest, _Mapping]] = ..., set_balancer: _Optional[_Union[SetBalancerRequest, _Mapping]] = ..., force_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., import_keys: _Optional[_Union[ImportKeysRequest, _Mapping]] = ..., finish_restore: _Optional[_Union[FinishRestoreRequest, _Mapping]] = ..., resume_node: _Optional[_Union[NodeName, _Mapping]] = ..., confirm_restart: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., allocate_process_number: _Optional[_Union[NamespaceName, _Mapping]] = ..., preview_recovery: _Optional[_Union[NamespaceName, _Mapping]] = ..., export_replica: _Optional[_Union[ExportReplicaRequest, _Mapping]] = ..., delete_set_aside_replica: _Optional[_Union[ReplicaName, _Mapping]] = ...) -> None: ...
 
 class RequestBinding(_message.Message):
-    __slots__ = ("group_id", "intent_version", "process_id")
+    __slots__ = ("group_id", "intent_version", "process_id", "primary_state")
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     INTENT_VERSION_FIELD_NUMBER: _ClassVar[int]
     PROCESS_ID_FIELD_NUMBER: _ClassVar[int]
+    PRIMARY_STATE_FIELD_NUMBER: _ClassVar[int]
     group_id: int
     intent_version: int
     process_id: int
-    def __init__(self, group_id: _Optional[int] = ..., intent_version: _Optional[int] = ..., process_id: _Optional[int] = ...) -> None: ...
+    primary_state: PrimaryState
+    def __init__(self, group_id: _Optional[int] = ..., intent_version: _Optional[int] = ..., process_id: _Optional[int] = ..., primary_state: _Optional[_Union[PrimaryState, _Mapping]] = ...) -> None: ...
+
+class PrimaryState(_message.Message):
+    __slots__ = ("epoch", "view", "settings_version")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    VIEW_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_VERSION_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    view: int
+    settings_version: int
+    def __init__(self, epoch: _Optional[int] = ..., view: _Optional[int] = ..., settings_version: _Optional[int] = ...) -> None: ...
 
 class AdminResponse(_message.Message):
-    __slots__ = ("done", "status", "namespaces", "route", "binding", "process_number", "recovery_preview", "exported_page")
+    __slots__ = ("done", "status", "namespaces", "route", "binding", "process_number", "recovery_preview", "exported_page", "lock_wait")
     DONE_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     NAMESPACES_FIELD_NUMBER: _ClassVar[int]
@@ -81,6 +95,7 @@ class AdminResponse(_message.Message):
     PROCESS_NUMBER_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_PREVIEW_FIELD_NUMBER: _ClassVar[int]
     EXPORTED_PAGE_FIELD_NUMBER: _ClassVar[int]
+    LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
     done: _failure_pb2.Empty
     status: ClusterStatus
     namespaces: NamespaceList
@@ -89,7 +104,8 @@ class AdminResponse(_message.Message):
     process_number: int
     recovery_preview: RecoveryPreview
     exported_page: ExportedPage
-    def __init__(self, done: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., status: _Optional[_Union[ClusterStatus, _Mapping]] = ..., namespaces: _Optional[_Union[NamespaceList, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., process_number: _Optional[int] = ..., recovery_preview: _Optional[_Union[RecoveryPreview, _Mapping]] = ..., exported_page: _Optional[_Union[ExportedPage, _Mapping]] = ...) -> None: ...
+    lock_wait: _lifecycle_pb2.LockWaitInfo
+    def __init__(self, done: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., status: _Optional[_Union[ClusterStatus, _Mapping]] = ..., namespaces: _Optional[_Union[NamespaceList, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., process_number: _Optional[int] = ..., recovery_preview: _Optional[_Union[RecoveryPreview, _Mapping]] = ..., exported_page: _Optional[_Union[ExportedPage, _Mapping]] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitInfo, _Mapping]] = ...) -> None: ...
 
 class SurvivingLog(_message.Message):
     __slots__ = ("group_id", "node", "commit_number", "op_number")
@@ -247,14 +263,16 @@ class FinishRestoreRequest(_message.Message):
     def __init__(self, namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., backup_revision: _Optional[int] = ..., source: _Optional[_Union[BackupSource, _Mapping]] = ...) -> None: ...
 
 class BackupSource(_message.Message):
-    __slots__ = ("cluster_id", "namespace", "successor_delay_millis")
+    __slots__ = ("cluster_id", "namespace", "longest_ttl_millis", "group_id")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
-    SUCCESSOR_DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    LONGEST_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     cluster_id: int
     namespace: str
-    successor_delay_millis: int
-    def __init__(self, cluster_id: _Optional[int] = ..., namespace: _Optional[str] = ..., successor_delay_millis: _Optional[int] = ...) -> None: ...
+    longest_ttl_millis: int
+    group_id: int
+    def __init__(self, cluster_id: _Optional[int] = ..., namespace: _Optional[str] = ..., longest_ttl_millis: _Optional[int] = ..., group_id: _Optional[int] = ...) -> None: ...
 
 class ResizeNamespaceRequest(_message.Message):
     __slots__ = ("namespace", "replica_count")
@@ -381,7 +399,7 @@ class ResourceUsage(_message.Message):
     def __init__(self, resource: _Optional[str] = ..., used: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class NamespaceStatus(_message.Message):
-    __slots__ = ("name", "group_id", "epoch", "view", "primary", "members", "serving", "stored_bytes", "quota_bytes", "deleting", "waiting_for", "remedy", "notices", "repair_blocked_by", "feature_level", "requests_per_second")
+    __slots__ = ("name", "group_id", "epoch", "view", "primary", "members", "serving", "stored_bytes", "quota_bytes", "deleting", "waiting_for", "remedy", "notices", "repair_blocked_by", "feature_level", "requests_per_second", "lock_wait")
     NAME_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -398,6 +416,7 @@ class NamespaceStatus(_message.Message):
     REPAIR_BLOCKED_BY_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
     name: str
     group_id: int
     epoch: int
@@ -414,7 +433,8 @@ class NamespaceStatus(_message.Message):
     repair_blocked_by: str
     feature_level: int
     requests_per_second: int
-    def __init__(self, name: _Optional[str] = ..., group_id: _Optional[int] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., primary: _Optional[str] = ..., members: _Optional[_Iterable[_Union[MemberStatus, _Mapping]]] = ..., serving: bool = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., deleting: bool = ..., waiting_for: _Optional[str] = ..., remedy: _Optional[str] = ..., notices: _Optional[_Iterable[str]] = ..., repair_blocked_by: _Optional[str] = ..., feature_level: _Optional[int] = ..., requests_per_second: _Optional[int] = ...) -> None: ...
+    lock_wait: _lifecycle_pb2.LockWaitInfo
+    def __init__(self, name: _Optional[str] = ..., group_id: _Optional[int] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., primary: _Optional[str] = ..., members: _Optional[_Iterable[_Union[MemberStatus, _Mapping]]] = ..., serving: bool = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., deleting: bool = ..., waiting_for: _Optional[str] = ..., remedy: _Optional[str] = ..., notices: _Optional[_Iterable[str]] = ..., repair_blocked_by: _Optional[str] = ..., feature_level: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitInfo, _Mapping]] = ...) -> None: ...
 
 class MemberStatus(_message.Message):
     __slots__ = ("node", "status", "op_number", "commit_number", "epoch", "view", "loading")

@@ -36,6 +36,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     UNAUTHENTICATED: _ClassVar[FailureCode]
     PERMISSION_DENIED: _ClassVar[FailureCode]
     UNSUPPORTED: _ClassVar[FailureCode]
+    SETTINGS_CHANGED: _ClassVar[FailureCode]
     INSTANCE_REPLACED: _ClassVar[FailureCode]
     INSTANCE_IN_USE: _ClassVar[FailureCode]
 FAILURE_REASON_UNSPECIFIED: FailureReason
@@ -63,6 +64,7 @@ HANDSHAKE_MISMATCH: FailureCode
 UNAUTHENTICATED: FailureCode
 PERMISSION_DENIED: FailureCode
 UNSUPPORTED: FailureCode
+SETTINGS_CHANGED: FailureCode
 INSTANCE_REPLACED: FailureCode
 INSTANCE_IN_USE: FailureCode
 

@@ -15,16 +15,62 @@ class ImportRequest(_message.Message):
     def __init__(self, key_values: _Optional[_Iterable[_Union[_keys_pb2.KeyValue, _Mapping]]] = ...) -> None: ...
 
 class ActivateRequest(_message.Message):
-    __slots__ = ("start_revision", "grant_delay_millis", "quota_bytes", "lock_delay_millis")
+    __slots__ = ("start_revision", "grant_delay_millis", "quota_bytes", "lock_delay_millis", "lock_wait")
     START_REVISION_FIELD_NUMBER: _ClassVar[int]
     GRANT_DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
     QUOTA_BYTES_FIELD_NUMBER: _ClassVar[int]
     LOCK_DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
     start_revision: int
     grant_delay_millis: int
     quota_bytes: int
     lock_delay_millis: int
-    def __init__(self, start_revision: _Optional[int] = ..., grant_delay_millis: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., lock_delay_millis: _Optional[int] = ...) -> None: ...
+    lock_wait: LockWaitInfo
+    def __init__(self, start_revision: _Optional[int] = ..., grant_delay_millis: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., lock_delay_millis: _Optional[int] = ..., lock_wait: _Optional[_Union[LockWaitInfo, _Mapping]] = ...) -> None: ...
+
+class LockWaitInfo(_message.Message):
+    __slots__ = ("state", "wait_millis", "known_ttl_millis", "namespace", "group_id", "version", "remaining_millis")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        NONE: _ClassVar[LockWaitInfo.State]
+        UNSTATED: _ClassVar[LockWaitInfo.State]
+        RUNNING: _ClassVar[LockWaitInfo.State]
+    NONE: LockWaitInfo.State
+    UNSTATED: LockWaitInfo.State
+    RUNNING: LockWaitInfo.State
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    state: LockWaitInfo.State
+    wait_millis: int
+    known_ttl_millis: int
+    namespace: str
+    group_id: int
+    version: int
+    remaining_millis: int
+    def __init__(self, state: _Optional[_Union[LockWaitInfo.State, str]] = ..., wait_millis: _Optional[int] = ..., known_ttl_millis: _Optional[int] = ..., namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., version: _Optional[int] = ..., remaining_millis: _Optional[int] = ...) -> None: ...
+
+class LockWaitStatement(_message.Message):
+    __slots__ = ("wait_millis", "overrides_known_ttl")
+    WAIT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    OVERRIDES_KNOWN_TTL_FIELD_NUMBER: _ClassVar[int]
+    wait_millis: int
+    overrides_known_ttl: bool
+    def __init__(self, wait_millis: _Optional[int] = ..., overrides_known_ttl: bool = ...) -> None: ...
+
+class SetLockWaitRequest(_message.Message):
+    __slots__ = ("statement", "group_id", "version")
+    STATEMENT_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    statement: LockWaitStatement
+    group_id: int
+    version: int
+    def __init__(self, statement: _Optional[_Union[LockWaitStatement, _Mapping]] = ..., group_id: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class SetQuotaRequest(_message.Message):
     __slots__ = ("quota_bytes",)
@@ -33,7 +79,7 @@ class SetQuotaRequest(_message.Message):
     def __init__(self, quota_bytes: _Optional[int] = ...) -> None: ...
 
 class NamespaceInfo(_message.Message):
-    __slots__ = ("lifecycle", "revision", "compact_revision", "key_count", "stored_bytes", "quota_bytes", "session_count", "longest_grant_ttl_millis", "shard_sets", "shard_totals", "feature_level", "successor_delay_millis", "lock_delay_elapsed", "pending_lock_delay_millis")
+    __slots__ = ("lifecycle", "revision", "compact_revision", "key_count", "stored_bytes", "quota_bytes", "session_count", "longest_grant_ttl_millis", "shard_sets", "shard_totals", "feature_level", "settings_version", "longest_ttl_millis", "lock_wait", "longest_key_ttl_millis", "longest_election_ttl_millis", "group_id")
     class Lifecycle(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         CREATED: _ClassVar[NamespaceInfo.Lifecycle]
@@ -53,9 +99,12 @@ class NamespaceInfo(_message.Message):
     SHARD_SETS_FIELD_NUMBER: _ClassVar[int]
     SHARD_TOTALS_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
-    SUCCESSOR_DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
-    LOCK_DELAY_ELAPSED_FIELD_NUMBER: _ClassVar[int]
-    PENDING_LOCK_DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_VERSION_FIELD_NUMBER: _ClassVar[int]
+    LONGEST_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
+    LONGEST_KEY_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    LONGEST_ELECTION_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     lifecycle: NamespaceInfo.Lifecycle
     revision: int
     compact_revision: int
@@ -67,7 +116,10 @@ class NamespaceInfo(_message.Message):
     shard_sets: _containers.RepeatedScalarFieldContainer[str]
     shard_totals: _shards_pb2.ShardSetSummary
     feature_level: int
-    successor_delay_millis: int
-    lock_delay_elapsed: bool
-    pending_lock_delay_millis: int
-    def __init__(self, lifecycle: _Optional[_Union[NamespaceInfo.Lifecycle, str]] = ..., revision: _Optional[int] = ..., compact_revision: _Optional[int] = ..., key_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., session_count: _Optional[int] = ..., longest_grant_ttl_millis: _Optional[int] = ..., shard_sets: _Optional[_Iterable[str]] = ..., shard_totals: _Optional[_Union[_shards_pb2.ShardSetSummary, _Mapping]] = ..., feature_level: _Optional[int] = ..., successor_delay_millis: _Optional[int] = ..., lock_delay_elapsed: bool = ..., pending_lock_delay_millis: _Optional[int] = ...) -> None: ...
+    settings_version: int
+    longest_ttl_millis: int
+    lock_wait: LockWaitInfo
+    longest_key_ttl_millis: int
+    longest_election_ttl_millis: int
+    group_id: int
+    def __init__(self, lifecycle: _Optional[_Union[NamespaceInfo.Lifecycle, str]] = ..., revision: _Optional[int] = ..., compact_revision: _Optional[int] = ..., key_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., session_count: _Optional[int] = ..., longest_grant_ttl_millis: _Optional[int] = ..., shard_sets: _Optional[_Iterable[str]] = ..., shard_totals: _Optional[_Union[_shards_pb2.ShardSetSummary, _Mapping]] = ..., feature_level: _Optional[int] = ..., settings_version: _Optional[int] = ..., longest_ttl_millis: _Optional[int] = ..., lock_wait: _Optional[_Union[LockWaitInfo, _Mapping]] = ..., longest_key_ttl_millis: _Optional[int] = ..., longest_election_ttl_millis: _Optional[int] = ..., group_id: _Optional[int] = ...) -> None: ...

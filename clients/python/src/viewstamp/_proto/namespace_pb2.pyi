@@ -23,7 +23,7 @@ class Write(_message.Message):
     def __init__(self, client_id: _Optional[int] = ..., request_number: _Optional[int] = ..., lowest_pending_number: _Optional[int] = ..., command: _Optional[_Union[Command, _Mapping]] = ...) -> None: ...
 
 class Command(_message.Message):
-    __slots__ = ("put", "delete_range", "txn", "register_client", "unregister_client", "open_session", "close_session", "revoke_session", "campaign", "resign", "proclaim", "join_shard_set", "leave_shard_set", "compact", "import_keys", "activate", "seal", "start_leaving_shard_set", "clear_stuck_member", "manage_shard_set", "set_quota", "fence", "max_acquisition_revision", "max_confirmation_number", "acquisition_delay_millis", "counts_overwrites", "exempts_ranges", "ignores_evicted_detachments")
+    __slots__ = ("put", "delete_range", "txn", "register_client", "unregister_client", "open_session", "close_session", "revoke_session", "campaign", "resign", "proclaim", "join_shard_set", "leave_shard_set", "compact", "import_keys", "activate", "seal", "start_leaving_shard_set", "clear_stuck_member", "manage_shard_set", "set_quota", "set_lock_wait", "fence", "expected_settings_version", "max_acquisition_revision", "max_confirmation_number", "acquisition_delay_millis", "counts_overwrites", "exempts_ranges", "ignores_evicted_detachments")
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
@@ -45,7 +45,9 @@ class Command(_message.Message):
     CLEAR_STUCK_MEMBER_FIELD_NUMBER: _ClassVar[int]
     MANAGE_SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SET_QUOTA_FIELD_NUMBER: _ClassVar[int]
+    SET_LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_SETTINGS_VERSION_FIELD_NUMBER: _ClassVar[int]
     MAX_ACQUISITION_REVISION_FIELD_NUMBER: _ClassVar[int]
     MAX_CONFIRMATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     ACQUISITION_DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
@@ -73,14 +75,16 @@ class Command(_message.Message):
     clear_stuck_member: _shards_pb2.ClearStuckMemberRequest
     manage_shard_set: _shards_pb2.ManageShardSetRequest
     set_quota: _lifecycle_pb2.SetQuotaRequest
+    set_lock_wait: _lifecycle_pb2.SetLockWaitRequest
     fence: _elections_pb2.Fence
+    expected_settings_version: int
     max_acquisition_revision: int
     max_confirmation_number: int
     acquisition_delay_millis: int
     counts_overwrites: bool
     exempts_ranges: bool
     ignores_evicted_detachments: bool
-    def __init__(self, put: _Optional[_Union[_keys_pb2.PutRequest, _Mapping]] = ..., delete_range: _Optional[_Union[_keys_pb2.DeleteRangeRequest, _Mapping]] = ..., txn: _Optional[_Union[_keys_pb2.TxnRequest, _Mapping]] = ..., register_client: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., unregister_client: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., open_session: _Optional[_Union[_sessions_pb2.OpenSessionRequest, _Mapping]] = ..., close_session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., revoke_session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., campaign: _Optional[_Union[_elections_pb2.CampaignRequest, _Mapping]] = ..., resign: _Optional[_Union[_elections_pb2.ResignRequest, _Mapping]] = ..., proclaim: _Optional[_Union[_elections_pb2.ProclaimRequest, _Mapping]] = ..., join_shard_set: _Optional[_Union[_shards_pb2.JoinShardSetRequest, _Mapping]] = ..., leave_shard_set: _Optional[_Union[_shards_pb2.LeaveShardSetRequest, _Mapping]] = ..., compact: _Optional[_Union[_keys_pb2.CompactRequest, _Mapping]] = ..., import_keys: _Optional[_Union[_lifecycle_pb2.ImportRequest, _Mapping]] = ..., activate: _Optional[_Union[_lifecycle_pb2.ActivateRequest, _Mapping]] = ..., seal: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., start_leaving_shard_set: _Optional[_Union[_shards_pb2.LeaveShardSetRequest, _Mapping]] = ..., clear_stuck_member: _Optional[_Union[_shards_pb2.ClearStuckMemberRequest, _Mapping]] = ..., manage_shard_set: _Optional[_Union[_shards_pb2.ManageShardSetRequest, _Mapping]] = ..., set_quota: _Optional[_Union[_lifecycle_pb2.SetQuotaRequest, _Mapping]] = ..., fence: _Optional[_Union[_elections_pb2.Fence, _Mapping]] = ..., max_acquisition_revision: _Optional[int] = ..., max_confirmation_number: _Optional[int] = ..., acquisition_delay_millis: _Optional[int] = ..., counts_overwrites: bool = ..., exempts_ranges: bool = ..., ignores_evicted_detachments: bool = ...) -> None: ...
+    def __init__(self, put: _Optional[_Union[_keys_pb2.PutRequest, _Mapping]] = ..., delete_range: _Optional[_Union[_keys_pb2.DeleteRangeRequest, _Mapping]] = ..., txn: _Optional[_Union[_keys_pb2.TxnRequest, _Mapping]] = ..., register_client: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., unregister_client: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., open_session: _Optional[_Union[_sessions_pb2.OpenSessionRequest, _Mapping]] = ..., close_session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., revoke_session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., campaign: _Optional[_Union[_elections_pb2.CampaignRequest, _Mapping]] = ..., resign: _Optional[_Union[_elections_pb2.ResignRequest, _Mapping]] = ..., proclaim: _Optional[_Union[_elections_pb2.ProclaimRequest, _Mapping]] = ..., join_shard_set: _Optional[_Union[_shards_pb2.JoinShardSetRequest, _Mapping]] = ..., leave_shard_set: _Optional[_Union[_shards_pb2.LeaveShardSetRequest, _Mapping]] = ..., compact: _Optional[_Union[_keys_pb2.CompactRequest, _Mapping]] = ..., import_keys: _Optional[_Union[_lifecycle_pb2.ImportRequest, _Mapping]] = ..., activate: _Optional[_Union[_lifecycle_pb2.ActivateRequest, _Mapping]] = ..., seal: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., start_leaving_shard_set: _Optional[_Union[_shards_pb2.LeaveShardSetRequest, _Mapping]] = ..., clear_stuck_member: _Optional[_Union[_shards_pb2.ClearStuckMemberRequest, _Mapping]] = ..., manage_shard_set: _Optional[_Union[_shards_pb2.ManageShardSetRequest, _Mapping]] = ..., set_quota: _Optional[_Union[_lifecycle_pb2.SetQuotaRequest, _Mapping]] = ..., set_lock_wait: _Optional[_Union[_lifecycle_pb2.SetLockWaitRequest, _Mapping]] = ..., fence: _Optional[_Union[_elections_pb2.Fence, _Mapping]] = ..., expected_settings_version: _Optional[int] = ..., max_acquisition_revision: _Optional[int] = ..., max_confirmation_number: _Optional[int] = ..., acquisition_delay_millis: _Optional[int] = ..., counts_overwrites: bool = ..., exempts_ranges: bool = ..., ignores_evicted_detachments: bool = ...) -> None: ...
 
 class CommandResult(_message.Message):
     __slots__ = ("revision", "put", "delete_range", "txn", "client_id", "session", "leader", "namespace_info", "membership")
