@@ -94,7 +94,9 @@ final class RetryCases {
 
             @Override
             public void onResponse(ProxiedConnection connection, Request request, Response response) {
-                if (response.hasWrite()) {
+                // A duplicate attempt of the previous write may still be answered.
+                ByteString value = request.getWrite().getCommand().getPut().getValue();
+                if (response.hasWrite() && value.toStringUtf8().equals("executed")) {
                     hasExecuted.set(true);
                     connection.close();
                 } else {

@@ -47,7 +47,8 @@ public final class ProxiedConnection {
     }
 
     public void sendToClientAfter(Duration delay, Response response) {
-        CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS).execute(() -> sendToClient(response));
+        CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> sendToClient(response));
     }
 
     public void sendFailure(long requestId, Failure.Builder failure) {
