@@ -59,8 +59,8 @@ final class OwnershipCommand implements Callable<Integer> {
     @Option(names = "--helix-rebalancer", paramLabel = "NAME", description = "WAGED or CRUSHED. Default: WAGED.")
     private HelixController.Rebalancer helixRebalancer = HelixController.Rebalancer.WAGED;
 
-    @Option(names = "--helix-p2p", description = "Lets a leader that steps down notify its successor directly.")
-    private boolean helixPeerMessages;
+    @Option(names = "--no-helix-p2p", description = "Sends each step of a handoff through Helix's controller.")
+    private boolean noHelixPeerMessages;
 
     @Option(
             names = "--server-cores",
@@ -152,7 +152,7 @@ final class OwnershipCommand implements Callable<Integer> {
                             options.getWorkerCount(),
                             1 + helixStandbyCount,
                             helixRebalancer,
-                            helixPeerMessages)
+                            !noHelixPeerMessages)
                     : null;
             Report report = new Report()
                     .addField("workload", "ownership")

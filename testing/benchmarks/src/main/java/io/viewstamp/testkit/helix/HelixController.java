@@ -45,8 +45,8 @@ public final class HelixController {
      * The argument of the process.
      *
      * @param replicaCount the leader and its standbys
-     * @param peerMessages a leader that steps down notifies its successor itself. That lowers the median of a deploy,
-     *     but raises its p99, so it is off by default; see journal/experiments/ownership-baseline.md.
+     * @param peerMessages a leader that steps down notifies its successor itself, which saves a round
+     *     through the controller; journal/experiments/ownership-baseline.md compares both settings
      */
     public record Settings(
             OwnershipWorkload workload,
