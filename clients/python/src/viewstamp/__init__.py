@@ -22,7 +22,7 @@ from viewstamp.errors import (
 )
 from viewstamp.grants import FencingToken, Leader, LossReason
 from viewstamp.keys import CasResult, DeleteResult, Entry, KeyRange, Page, WatchEvent
-from viewstamp.shards import ShardListener, ShardOptions, ShardOwner, ShardOwners
+from viewstamp.shards import ShardListener, ShardOptions, ShardOwner, ShardOwners, get_shard_index
 from viewstamp.tls import Tls
 from viewstamp.transactions import Condition, Operation, Transaction, TransactionResult
 
@@ -67,4 +67,5 @@ __all__ = [
     "WatchEvent",
     "aio",
     "connect",
+    "get_shard_index",
 ]

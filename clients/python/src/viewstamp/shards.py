@@ -1,15 +1,27 @@
 """The options, callbacks and owner tables of shard sets, for both forms of the client."""
 
 import abc
+import hashlib
 from collections.abc import Awaitable, Mapping
 from dataclasses import dataclass
 
-from viewstamp._core.arguments import check_integer, check_name, check_seconds
+from viewstamp._core.arguments import check_integer, check_name, check_seconds, encode_bytes
 from viewstamp.errors import InvalidArgumentError
 from viewstamp.grants import LossReason
 
 MAX_SHARD_COUNT = 65_536
 _MAX_WEIGHT = 10_000
+
+
+def get_shard_index(key: str | bytes, shard_count: int) -> int:
+    """Maps a key to a shard, with the hash that the clients of all languages share.
+
+    All processes must pass the same `shard_count`, or one key has two owners. Take it from the
+    application's configuration, and not from `ShardOwners`, whose count follows a resize.
+    """
+    check_integer("shard_count", shard_count, 1, MAX_SHARD_COUNT)
+    digest = hashlib.sha256(encode_bytes("key", key)).digest()
+    return int.from_bytes(digest[:4], "big") % shard_count
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -135,16 +135,14 @@ class UncommittedChanges(_message.Message):
     def __init__(self, changes: _Optional[_Iterable[_Union[UncommittedChanges.Change, _Mapping]]] = ..., total_count: _Optional[int] = ...) -> None: ...
 
 class RecoveryPreview(_message.Message):
-    __slots__ = ("log", "uncommitted", "absent_members", "outdated_nodes")
+    __slots__ = ("log", "uncommitted", "absent_members")
     LOG_FIELD_NUMBER: _ClassVar[int]
     UNCOMMITTED_FIELD_NUMBER: _ClassVar[int]
     ABSENT_MEMBERS_FIELD_NUMBER: _ClassVar[int]
-    OUTDATED_NODES_FIELD_NUMBER: _ClassVar[int]
     log: SurvivingLog
     uncommitted: UncommittedChanges
     absent_members: _containers.RepeatedScalarFieldContainer[str]
-    outdated_nodes: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., uncommitted: _Optional[_Union[UncommittedChanges, _Mapping]] = ..., absent_members: _Optional[_Iterable[str]] = ..., outdated_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., uncommitted: _Optional[_Union[UncommittedChanges, _Mapping]] = ..., absent_members: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RecoveryChoice(_message.Message):
     __slots__ = ("expected_log", "drop_uncommitted")
@@ -347,7 +345,7 @@ class ClusterStatus(_message.Message):
     def __init__(self, cluster_id: _Optional[int] = ..., reporting_node: _Optional[str] = ..., balancer_paused: bool = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., catalog: _Optional[_Union[NamespaceStatus, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "disk_id", "http_address", "resources", "feature_level", "busiest_clients")
+    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "http_address", "resources", "feature_level", "busiest_clients")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
@@ -357,7 +355,6 @@ class NodeStatus(_message.Message):
     STALE_GROUP_IDS_FIELD_NUMBER: _ClassVar[int]
     ETCD_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     SET_ASIDE_REPLICAS_FIELD_NUMBER: _ClassVar[int]
-    DISK_ID_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     RESOURCES_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
@@ -371,12 +368,11 @@ class NodeStatus(_message.Message):
     stale_group_ids: _containers.RepeatedScalarFieldContainer[int]
     etcd_addresses: _containers.RepeatedScalarFieldContainer[str]
     set_aside_replicas: _containers.RepeatedCompositeFieldContainer[SetAsideReplica]
-    disk_id: int
     http_address: str
     resources: _containers.RepeatedCompositeFieldContainer[ResourceUsage]
     feature_level: int
     busiest_clients: _containers.RepeatedCompositeFieldContainer[ClientRate]
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., disk_id: _Optional[int] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ...) -> None: ...
 
 class ClientRate(_message.Message):
     __slots__ = ("name", "address", "requests_per_second")

@@ -97,10 +97,12 @@ class ElectionSummary(_message.Message):
     def __init__(self, election: _Optional[str] = ..., leader: _Optional[_Union[LeaderInfo, _Mapping]] = ..., candidate_values: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class WatchGrantsRequest(_message.Message):
-    __slots__ = ("session",)
+    __slots__ = ("session", "resume_revision")
     SESSION_FIELD_NUMBER: _ClassVar[int]
+    RESUME_REVISION_FIELD_NUMBER: _ClassVar[int]
     session: _sessions_pb2.SessionRef
-    def __init__(self, session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ...) -> None: ...
+    resume_revision: int
+    def __init__(self, session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., resume_revision: _Optional[int] = ...) -> None: ...
 
 class Grant(_message.Message):
     __slots__ = ("election", "token", "release_requested", "release_reason", "kind")
@@ -133,11 +135,13 @@ class ReplacedMembership(_message.Message):
     def __init__(self, shard_set: _Optional[str] = ..., member_id: _Optional[int] = ...) -> None: ...
 
 class GrantsUpdate(_message.Message):
-    __slots__ = ("revision", "grants", "replaced_memberships")
+    __slots__ = ("revision", "grants", "replaced_memberships", "resume_revision")
     REVISION_FIELD_NUMBER: _ClassVar[int]
     GRANTS_FIELD_NUMBER: _ClassVar[int]
     REPLACED_MEMBERSHIPS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_REVISION_FIELD_NUMBER: _ClassVar[int]
     revision: int
     grants: _containers.RepeatedCompositeFieldContainer[Grant]
     replaced_memberships: _containers.RepeatedCompositeFieldContainer[ReplacedMembership]
-    def __init__(self, revision: _Optional[int] = ..., grants: _Optional[_Iterable[_Union[Grant, _Mapping]]] = ..., replaced_memberships: _Optional[_Iterable[_Union[ReplacedMembership, _Mapping]]] = ...) -> None: ...
+    resume_revision: int
+    def __init__(self, revision: _Optional[int] = ..., grants: _Optional[_Iterable[_Union[Grant, _Mapping]]] = ..., replaced_memberships: _Optional[_Iterable[_Union[ReplacedMembership, _Mapping]]] = ..., resume_revision: _Optional[int] = ...) -> None: ...

@@ -255,13 +255,27 @@ class ListShardSetsResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., shard_sets: _Optional[_Iterable[_Union[ShardSetSummary, _Mapping]]] = ...) -> None: ...
 
 class ObserveShardSetRequest(_message.Message):
-    __slots__ = ("shard_set",)
+    __slots__ = ("shard_set", "accept_packed_owners", "position")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    ACCEPT_PACKED_OWNERS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
-    def __init__(self, shard_set: _Optional[str] = ...) -> None: ...
+    accept_packed_owners: bool
+    position: ShardOwnersPosition
+    def __init__(self, shard_set: _Optional[str] = ..., accept_packed_owners: bool = ..., position: _Optional[_Union[ShardOwnersPosition, _Mapping]] = ...) -> None: ...
+
+class ShardOwnersPosition(_message.Message):
+    __slots__ = ("group_id", "revision", "table_size")
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    TABLE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    group_id: int
+    revision: int
+    table_size: int
+    def __init__(self, group_id: _Optional[int] = ..., revision: _Optional[int] = ..., table_size: _Optional[int] = ...) -> None: ...
 
 class ShardOwnersUpdate(_message.Message):
-    __slots__ = ("revision", "shard_count", "owners", "more")
+    __slots__ = ("revision", "shard_count", "owners", "more", "packed_owners", "resumed", "position")
     class Owner(_message.Message):
         __slots__ = ("shard", "token", "session_id", "value", "instance_id")
         SHARD_FIELD_NUMBER: _ClassVar[int]
@@ -279,8 +293,35 @@ class ShardOwnersUpdate(_message.Message):
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     OWNERS_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
+    PACKED_OWNERS_FIELD_NUMBER: _ClassVar[int]
+    RESUMED_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
     revision: int
     shard_count: int
     owners: _containers.RepeatedCompositeFieldContainer[ShardOwnersUpdate.Owner]
     more: bool
-    def __init__(self, revision: _Optional[int] = ..., shard_count: _Optional[int] = ..., owners: _Optional[_Iterable[_Union[ShardOwnersUpdate.Owner, _Mapping]]] = ..., more: bool = ...) -> None: ...
+    packed_owners: PackedShardOwners
+    resumed: bool
+    position: ShardOwnersPosition
+    def __init__(self, revision: _Optional[int] = ..., shard_count: _Optional[int] = ..., owners: _Optional[_Iterable[_Union[ShardOwnersUpdate.Owner, _Mapping]]] = ..., more: bool = ..., packed_owners: _Optional[_Union[PackedShardOwners, _Mapping]] = ..., resumed: bool = ..., position: _Optional[_Union[ShardOwnersPosition, _Mapping]] = ...) -> None: ...
+
+class PackedShardOwners(_message.Message):
+    __slots__ = ("workers", "shard_deltas", "worker_numbers", "token_deltas")
+    class Worker(_message.Message):
+        __slots__ = ("session_id", "value", "instance_id")
+        SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        INSTANCE_ID_FIELD_NUMBER: _ClassVar[int]
+        session_id: int
+        value: bytes
+        instance_id: str
+        def __init__(self, session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ...) -> None: ...
+    WORKERS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_DELTAS_FIELD_NUMBER: _ClassVar[int]
+    WORKER_NUMBERS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_DELTAS_FIELD_NUMBER: _ClassVar[int]
+    workers: _containers.RepeatedCompositeFieldContainer[PackedShardOwners.Worker]
+    shard_deltas: _containers.RepeatedScalarFieldContainer[int]
+    worker_numbers: _containers.RepeatedScalarFieldContainer[int]
+    token_deltas: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, workers: _Optional[_Iterable[_Union[PackedShardOwners.Worker, _Mapping]]] = ..., shard_deltas: _Optional[_Iterable[int]] = ..., worker_numbers: _Optional[_Iterable[int]] = ..., token_deltas: _Optional[_Iterable[int]] = ...) -> None: ...

@@ -1,6 +1,8 @@
 """The observation of a shard set's owners, for routers."""
 
 from collections import deque
+from collections.abc import Iterator
+from itertools import accumulate
 
 from viewstamp import _proto as proto
 from viewstamp._core.channel import Channel
@@ -12,41 +14,57 @@ class ShardSetObservation(Subscription[ShardOwners]):
     """Yields the table of owners, and then each later one. A slow reader gets only the latest."""
 
     def __init__(self, channel: Channel, request: proto.Request) -> None:
+        request.observe_shard_set.accept_packed_owners = True
         super().__init__(channel, request)
         self.current = ShardOwners(0, 0, frozenset(), {})
         """The latest table. It may lag, so the receiver of a request must check `is_owner`."""
         self._owners: dict[int, ShardOwner] = {}
-        # The shards whose entries in `_owners` may differ from those of `current`.
-        self._updated_shards: set[int] = set()
+        # The entries of the current batch; None for a shard that has no owner.
+        self._updated_owners: dict[int, ShardOwner | None] = {}
 
     def _handle_response(self, response: proto.Response, is_first: bool) -> None:
         update = response.observe_shard_set
         if is_first:
-            # Each stream starts from a table without owners.
-            self._updated_shards.update(self._owners)
-            self._owners.clear()
-        for owner in update.owners:
-            self._updated_shards.add(owner.shard)
-            if owner.token:
-                worker_name = owner.value.decode(errors="replace")
-                self._owners[owner.shard] = ShardOwner(
-                    worker_name, owner.instance_id, owner.session_id, owner.token
-                )
-            else:
-                self._owners.pop(owner.shard, None)
+            # The entries of an interrupted batch are void.
+            self._updated_owners = {}
+            if not update.resumed:
+                self._updated_owners = dict.fromkeys(self._owners)
+        self._updated_owners.update(_decode_owners(update))
         if not update.more:
+            self._call.request.observe_shard_set.position.CopyFrom(update.position)
             self._publish_table(update.revision, update.shard_count)
 
     def _publish_table(self, revision: int, shard_count: int) -> None:
         changed_shards = frozenset(
             shard
-            for shard in self._updated_shards
-            if self._owners.get(shard) != self.current.get_owner(shard)
+            for shard, owner in self._updated_owners.items()
+            if owner != self._owners.get(shard)
         )
-        self._updated_shards.clear()
+        for shard, owner in self._updated_owners.items():
+            if owner is None:
+                self._owners.pop(shard, None)
+            else:
+                self._owners[shard] = owner
+        self._updated_owners = {}
         if changed_shards or shard_count != self.current.shard_count or not self._is_open:
             if self._items:
                 changed_shards |= self.current.changed_shards
             self.current = ShardOwners(revision, shard_count, changed_shards, self._owners.copy())
             self._items = deque([self.current])
             self._notify_reader()
+
+
+def _decode_owners(update: proto.ShardOwnersUpdate) -> Iterator[tuple[int, ShardOwner | None]]:
+    # Release 0.3.0 sends this form.
+    for entry in update.owners:
+        name = entry.value.decode(errors="replace")
+        owner = ShardOwner(name, entry.instance_id, entry.session_id, entry.token)
+        yield entry.shard, owner if entry.token else None
+    packed = update.packed_owners
+    workers = [
+        (worker.value.decode(errors="replace"), worker.instance_id, worker.session_id)
+        for worker in packed.workers
+    ]
+    shards, tokens = accumulate(packed.shard_deltas), accumulate(packed.token_deltas)
+    for shard, number, token in zip(shards, packed.worker_numbers, tokens, strict=True):
+        yield shard, ShardOwner(*workers[number - 1], token) if number else None

@@ -183,6 +183,9 @@ class Session:
             lease.channel.start_call(self._grant_stream)
 
     def _dispatch_grants(self, response: proto.Response, is_first: bool) -> None:
+        if self._grant_stream is not None:
+            request = self._grant_stream.request.watch_grants
+            request.resume_revision = response.watch_grants.resume_revision
         for replaced in response.watch_grants.replaced_memberships:
             if replaced.shard_set in self._memberships:
                 self._memberships[replaced.shard_set]._on_replaced(replaced.member_id)

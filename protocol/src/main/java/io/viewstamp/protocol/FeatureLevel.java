@@ -90,6 +90,9 @@ public final class FeatureLevel {
     /** A client's compaction succeeds although an automatic one has passed its revision. */
     public static final int OVERTAKEN_COMPACTIONS = 4;
 
+    /** A shard records the revision of its proclaimed value, so that any member can resume a stream of owners. */
+    public static final int OWNER_POSITIONS = 4;
+
     /** The primary grants release tickets, and execution no longer records acquisitions. */
     public static final int RELEASE_TICKETS = 4;
 

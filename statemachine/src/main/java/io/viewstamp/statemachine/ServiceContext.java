@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,20 @@ public interface ServiceContext {
 
     /** Runs {@code action} after the event loop has served its connections once more. */
     void runInNextIteration(Runnable action);
+
+    /** Returns false while the streams of this event loop's groups must wait for {@link #scheduleDelivery}. */
+    default boolean hasDeliveryCapacity() {
+        return true;
+    }
+
+    /** Calls {@code step} until it returns false, in turn with those of other groups, and only with delivery capacity. */
+    default void scheduleDelivery(BooleanSupplier step) {
+        runInNextIteration(() -> {
+            if (step.getAsBoolean()) {
+                scheduleDelivery(step);
+            }
+        });
+    }
 
     /** Returns the node's latest route to this group, for redirects. */
     Route getRoute();

@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class TestGroup implements ServiceContext {
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private final ArrayDeque<BooleanSupplier> deliverySteps = new ArrayDeque<>();
     public NamespaceService primary;
     public NamespaceService backup;
     public long commitNumber;
@@ -53,6 +55,9 @@ public final class TestGroup implements ServiceContext {
     public long lastWriteCostBytes;
     public long freeBytes = Long.MAX_VALUE;
     public long reserveBytes;
+
+    /** Streams other than those of grants send only while this is positive. A test decrements it for each response. */
+    public int deliveryCapacity = Integer.MAX_VALUE;
 
     public TestGroup(NamespaceOptions options) {
         this.options = options;
@@ -114,9 +119,23 @@ public final class TestGroup implements ServiceContext {
         deferredActions.add(action);
     }
 
+    @Override
+    public boolean hasDeliveryCapacity() {
+        return deliveryCapacity > 0;
+    }
+
+    @Override
+    public void scheduleDelivery(BooleanSupplier step) {
+        deliverySteps.add(step);
+    }
+
     public void runDeferredActions() {
-        while (!deferredActions.isEmpty()) {
-            deferredActions.remove().run();
+        while (!deferredActions.isEmpty() || (hasDeliveryCapacity() && !deliverySteps.isEmpty())) {
+            if (!deferredActions.isEmpty()) {
+                deferredActions.remove().run();
+            } else if (!deliverySteps.element().getAsBoolean()) {
+                deliverySteps.remove();
+            }
         }
     }
 

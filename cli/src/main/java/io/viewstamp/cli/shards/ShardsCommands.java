@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
             JoinCommand.class,
             ShardsCommands.ListSets.class,
             ShardStatusCommand.class,
+            ShardWatchCommand.class,
             ShardsCommands.Resize.class,
             ShardsCommands.Move.class,
             ShardsCommands.Unpin.class,

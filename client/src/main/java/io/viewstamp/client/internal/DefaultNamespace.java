@@ -35,7 +35,6 @@ import io.viewstamp.client.internal.session.SessionKeeper;
 import io.viewstamp.client.internal.session.SessionListing;
 import io.viewstamp.client.internal.shardset.DefaultShardSetAdmin;
 import io.viewstamp.client.internal.shardset.ShardOwnersStream;
-import io.viewstamp.client.internal.shardset.ShardOwnersTable;
 import io.viewstamp.client.internal.shardset.ShardSetDecoder;
 import io.viewstamp.client.internal.watch.DefaultPrefixCache;
 import io.viewstamp.client.internal.watch.WatchEventDispatcher;
@@ -280,7 +279,7 @@ final class DefaultNamespace implements Namespace {
         ObserveShardSetRequest request = ObserveShardSetRequest.newBuilder()
                 .setShardSet(Utf8.requireEncodable(shardSet))
                 .build();
-        ShardOwnersStream stream = new ShardOwnersStream(raw, request, ShardOwnersTable.adaptListener(listener));
+        ShardOwnersStream stream = new ShardOwnersStream(raw, request, listener);
         return stream.open(stream, request);
     }
 

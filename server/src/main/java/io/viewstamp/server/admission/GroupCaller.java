@@ -22,11 +22,13 @@ public final class GroupCaller implements Caller {
     private final CallerListener listener;
     private final Supplier<@Nullable Response> routeNotice;
     private final RequestLimit.GroupShare limit;
+    private final DeliveryWindow deliveryWindow;
     private final Loop loop;
     private final Long2ObjectOpenHashMap<OpenRequest> openRequests = new Long2ObjectOpenHashMap<>(4);
     private long openWeight;
     private int streamCount;
     private long lastArrivalIteration = -1;
+    private long lastDeliveryIteration = -1;
     private int arrivedWeight;
     private @Nullable Response sentRouteNotice;
 
@@ -35,7 +37,9 @@ public final class GroupCaller implements Caller {
             CallerListener listener,
             Supplier<@Nullable Response> routeNotice,
             RequestLimit.GroupShare limit,
+            DeliveryWindow deliveryWindow,
             Loop loop) {
+        this.deliveryWindow = deliveryWindow;
         this.routeNotice = routeNotice;
         this.source = source;
         this.listener = listener;
@@ -136,6 +140,11 @@ public final class GroupCaller implements Caller {
         sendRouteIfChanged();
         if (first) {
             addDelays(response, request);
+        }
+        if (GroupService.opensStream(request.request) && !GroupService.hasPriority(request.request)) {
+            deliveryWindow.chargeResponse(
+                    response.getSerializedSize(), lastDeliveryIteration != loop.getIterationNumber());
+            lastDeliveryIteration = loop.getIterationNumber();
         }
         source.send(response);
     }

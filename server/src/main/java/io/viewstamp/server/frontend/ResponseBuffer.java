@@ -7,6 +7,7 @@ import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.codec.ClientResponse;
+import io.viewstamp.statemachine.codec.SharedResponse;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +121,14 @@ final class ResponseBuffer {
             }
         }
         unsentBytes += responseBytes;
-        byte[] frame = loop.getScratch(responseBytes);
-        response.writeTo(frame);
-        channel.send(frame, 0, responseBytes);
+        if (response instanceof SharedResponse shared) {
+            byte[] prefix = loop.getScratch(responseBytes - shared.getSharedFields().length);
+            channel.sendShared(prefix, shared.writePrefix(prefix), shared.getSharedFields());
+        } else {
+            byte[] frame = loop.getScratch(responseBytes);
+            response.writeTo(frame);
+            channel.send(frame, 0, responseBytes);
+        }
         observer.onResponseSent(loop.getIndex(), response.getFailureCode(), responseBytes);
         return true;
     }

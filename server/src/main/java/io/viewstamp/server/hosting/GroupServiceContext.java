@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.capacity.GroupBudget;
 import io.viewstamp.server.capacity.GroupCapacity;
 import io.viewstamp.server.replica.PeerLevels;
@@ -14,6 +15,7 @@ import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.ServiceContext;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class GroupServiceContext implements ServiceContext {
     private final GroupBudget budget;
     private final GroupCapacity capacity;
     private final PeerLevels peerLevels;
+    private final DeliveryWindow deliveryWindow;
     private final OutageMeter outageMeter = new OutageMeter();
     private final long createdNanos;
 
@@ -36,13 +39,15 @@ final class GroupServiceContext implements ServiceContext {
             HostingContext context,
             GroupBudget budget,
             GroupCapacity capacity,
-            PeerLevels peerLevels) {
+            PeerLevels peerLevels,
+            DeliveryWindow deliveryWindow) {
         this.group = group;
         this.loop = loop;
         this.context = context;
         this.budget = budget;
         this.capacity = capacity;
         this.peerLevels = peerLevels;
+        this.deliveryWindow = deliveryWindow;
         this.createdNanos = loop.getNanoTime();
     }
 
@@ -114,6 +119,22 @@ final class GroupServiceContext implements ServiceContext {
     @Override
     public void runInNextIteration(Runnable action) {
         loop.runInNextIteration(createServiceTask(action));
+    }
+
+    @Override
+    public boolean hasDeliveryCapacity() {
+        return deliveryWindow.hasCapacity();
+    }
+
+    @Override
+    public void scheduleDelivery(BooleanSupplier step) {
+        boolean[] hasNextStep = {false};
+        Runnable task = createServiceTask(() -> hasNextStep[0] = step.getAsBoolean());
+        deliveryWindow.addSteps(() -> {
+            hasNextStep[0] = false;
+            task.run();
+            return hasNextStep[0];
+        });
     }
 
     private Runnable createServiceTask(Runnable action) {

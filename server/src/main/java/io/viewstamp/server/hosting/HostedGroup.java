@@ -100,7 +100,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         this.members = new MemberReports(context.nodeName(), context.ledger(), this::getReplica);
         this.budget = new GroupBudget(groupId, loop, context.ledger(), historyBudget, members, this);
         GroupCapacity capacity = new GroupCapacity(loop, context.ledger(), members, budget);
-        this.serviceContext = new GroupServiceContext(this, loop, context, budget, capacity, peerLevels);
+        this.serviceContext =
+                new GroupServiceContext(this, loop, context, budget, capacity, peerLevels, owner.getDeliveryWindow());
         ServiceFactory services =
                 new ServiceFactory(serviceContext, context.options().namespace());
         this.state = new HostedState(this, loop, storage, context.blockingExecutor(), budget, services);

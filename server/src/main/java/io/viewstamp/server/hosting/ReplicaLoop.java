@@ -6,6 +6,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.StoredReplica;
+import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.GroupCaller;
 import io.viewstamp.server.admission.RequestLimit;
@@ -50,6 +51,7 @@ public final class ReplicaLoop implements GroupOwner {
     private final HostingContext context;
     private final DurabilityQueue durability;
     private final RequestLimit requestLimit;
+    private final DeliveryWindow deliveryWindow;
     private final HistoryBudget historyBudget;
     private final PeerHealth peers = new PeerHealth();
     private final LoopResources resources;
@@ -76,6 +78,7 @@ public final class ReplicaLoop implements GroupOwner {
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
+        this.deliveryWindow = new DeliveryWindow(loop, context.transport().getReplicaLoops());
 
         this.historyBudget = new HistoryBudget(
                 context.options().historyBudgetBytes(),
@@ -106,6 +109,11 @@ public final class ReplicaLoop implements GroupOwner {
     @Override
     public RequestLimit getRequestLimit() {
         return requestLimit;
+    }
+
+    @Override
+    public DeliveryWindow getDeliveryWindow() {
+        return deliveryWindow;
     }
 
     @Override

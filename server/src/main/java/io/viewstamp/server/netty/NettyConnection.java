@@ -154,12 +154,36 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (closed) {
             return;
         }
-        if (output == null) {
-            output = channel.alloc().ioBuffer(Math.max(expectedOutputBytes, Integer.BYTES + length));
+        finishFrame(reserveOutput(length).writeInt(length).writeBytes(buffer, offset, length));
+    }
+
+    @Override
+    public void sendShared(byte[] prefix, int prefixLength, byte[] shared) {
+        if (closed) {
+            return;
         }
-        output.writeInt(length).writeBytes(buffer, offset, length);
-        if (output.readableBytes() >= BUFFER_BYTES - BUFFER_BYTES / 8) {
-            writeOutput(output);
+        boolean isCopied = shared.length < BUFFER_BYTES;
+        ByteBuf frames = reserveOutput(prefixLength + (isCopied ? shared.length : 0))
+                .writeInt(prefixLength + shared.length)
+                .writeBytes(prefix, 0, prefixLength);
+        if (isCopied) {
+            finishFrame(frames.writeBytes(shared));
+        } else {
+            writeOutput(frames);
+            var _ = channel.write(SharedBuffers.getCurrent().retainSlice(shared, channel), channel.voidPromise());
+        }
+    }
+
+    private ByteBuf reserveOutput(int frameBytes) {
+        if (output == null) {
+            output = channel.alloc().ioBuffer(Math.max(expectedOutputBytes, Integer.BYTES + frameBytes));
+        }
+        return output;
+    }
+
+    private void finishFrame(ByteBuf frames) {
+        if (frames.readableBytes() >= BUFFER_BYTES - BUFFER_BYTES / 8) {
+            writeOutput(frames);
         }
     }
 

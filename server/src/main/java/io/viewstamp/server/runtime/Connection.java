@@ -1,6 +1,7 @@
 package io.viewstamp.server.runtime;
 
 import io.viewstamp.security.Authenticator;
+import java.util.Arrays;
 
 /**
  * An ordered stream of frames in each direction. All methods are called on the connection's event loop, and none
@@ -12,6 +13,13 @@ public interface Connection {
 
     /** Copies one frame, which may be empty, into the send buffer. */
     void send(byte[] buffer, int offset, int length);
+
+    /** Sends the first {@code prefixLength} bytes of {@code prefix}, and {@code shared}, as one frame. {@code shared} never changes. */
+    default void sendShared(byte[] prefix, int prefixLength, byte[] shared) {
+        byte[] frame = Arrays.copyOf(prefix, prefixLength + shared.length);
+        System.arraycopy(shared, 0, frame, prefixLength, shared.length);
+        send(frame, 0, frame.length);
+    }
 
     /** Hands the buffered frames to the network. */
     void flush();

@@ -89,7 +89,8 @@ public final class GroupRequests implements CallerListener {
     }
 
     public GroupCaller createCaller(RequestSource source) {
-        GroupCaller caller = new GroupCaller(source, this, () -> routeNotice, limit, loop);
+        GroupCaller caller =
+                new GroupCaller(source, this, () -> routeNotice, limit, servingLoop.getDeliveryWindow(), loop);
         callers.add(caller);
         connectionCount += source.hasManyClients() ? 0 : 1;
         source.getCallers().put(channel.getGroupId(), caller);

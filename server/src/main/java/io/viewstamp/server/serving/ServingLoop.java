@@ -1,5 +1,6 @@
 package io.viewstamp.server.serving;
 
+import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
@@ -11,6 +12,8 @@ public interface ServingLoop {
     Loop getLoop();
 
     RequestLimit getRequestLimit();
+
+    DeliveryWindow getDeliveryWindow();
 
     RouteNotifier getRouteNotifier();
 

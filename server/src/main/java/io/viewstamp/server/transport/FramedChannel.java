@@ -76,10 +76,21 @@ public final class FramedChannel implements ConnectionHandler {
     }
 
     public void send(byte[] buffer, int offset, int length) {
-        if (closed) {
-            return;
+        if (!closed) {
+            getConnection().send(buffer, offset, length);
+            requestFlush();
         }
-        getConnection().send(buffer, offset, length);
+    }
+
+    /** See {@link Connection#sendShared}. */
+    public void sendShared(byte[] prefix, int prefixLength, byte[] shared) {
+        if (!closed) {
+            getConnection().sendShared(prefix, prefixLength, shared);
+            requestFlush();
+        }
+    }
+
+    private void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;
             loop.requestFlush(this, listener instanceof PeerLink);

@@ -65,9 +65,14 @@ public abstract class ClientResponse {
 
     /** Writes {@link #getSerializedSize} bytes at offset 0. */
     public final void writeTo(byte[] buffer) {
+        writeDelays(buffer, writeContent(buffer));
+    }
+
+    /** Returns the offset after the delays. */
+    final int writeDelays(byte[] buffer, int startOffset) {
         int offset = FieldWriter.writeVarint(
-                buffer, writeContent(buffer), Response.SERVER_DELAY_MILLIS_FIELD_NUMBER, serverDelayMillis);
-        FieldWriter.writeVarint(buffer, offset, Response.QUEUE_DELAY_MILLIS_FIELD_NUMBER, queueDelayMillis);
+                buffer, startOffset, Response.SERVER_DELAY_MILLIS_FIELD_NUMBER, serverDelayMillis);
+        return FieldWriter.writeVarint(buffer, offset, Response.QUEUE_DELAY_MILLIS_FIELD_NUMBER, queueDelayMillis);
     }
 
     public final Response toMessage() {

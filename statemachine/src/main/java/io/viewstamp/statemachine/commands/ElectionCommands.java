@@ -6,6 +6,7 @@ import static io.viewstamp.statemachine.elections.ElectionRequestValidator.valid
 import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -50,7 +51,9 @@ final class ElectionCommands implements CommandHandler {
                         state.sessions.getSession(command.getResign().getSession()));
             case PROCLAIM ->
                 state.elections.proclaim(
-                        command.getProclaim().getFence(), command.getProclaim().getValue());
+                        command.getProclaim().getFence(),
+                        command.getProclaim().getValue(),
+                        state.hasFeatureLevel(FeatureLevel.OWNER_POSITIONS) ? state.keys.getRevision() + 1 : 0);
             default -> throw CommandHandler.newForeignCommandException(command);
         }
     }

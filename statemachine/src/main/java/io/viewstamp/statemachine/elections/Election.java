@@ -44,6 +44,9 @@ public final class Election {
     /** The revision of the grant; 0 without a leader. */
     public long token;
 
+    /** The revision at which the owner of a shard has last proclaimed a value; 0 if that has not been recorded. */
+    long proclaimRevision;
+
     public boolean isReleaseRequested;
     ShardReleaseReason releaseReason = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED;
 
@@ -70,6 +73,11 @@ public final class Election {
             candidates = NO_CANDIDATES;
         }
         return value;
+    }
+
+    /** Returns the revision at which a shard's current grant got its value. */
+    public long getValueRevision() {
+        return Math.max(token, proclaimRevision);
     }
 
     public boolean isFree() {
@@ -131,6 +139,7 @@ public final class Election {
         return new Capture(
                 shardSet == null ? name : "",
                 token,
+                proclaimRevision,
                 hold == null ? 0 : hold.id,
                 isReleaseRequested,
                 releaseReason,
@@ -143,6 +152,7 @@ public final class Election {
     public record Capture(
             String name,
             long token,
+            long proclaimRevision,
             long holdId,
             boolean isReleaseRequested,
             ShardReleaseReason releaseReason,
@@ -153,6 +163,7 @@ public final class Election {
             ElectionState.Builder state = ElectionState.newBuilder()
                     .setName(name)
                     .setToken(token)
+                    .setProclaimRevision(proclaimRevision)
                     .setHoldId(holdId)
                     .setReleaseRequested(isReleaseRequested)
                     .setReleaseReason(releaseReason);

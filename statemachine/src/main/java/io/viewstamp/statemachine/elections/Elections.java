@@ -168,10 +168,12 @@ public final class Elections {
         }
     }
 
-    public void proclaim(Fence fence, ByteString value) {
+    /** A shard records {@code revision}, which is 0 below the feature level that stores it. */
+    public void proclaim(Fence fence, ByteString value, long revision) {
         checkFence(fence);
         Election election = requireNonNull(electionsByName.get(fence.getElection()));
         budget.checkCapacity(election.computeAddedBytes(value));
+        election.proclaimRevision = election.shardSet == null ? 0 : revision;
         setLeaderValue(election, value);
     }
 
@@ -278,6 +280,7 @@ public final class Elections {
         electionsBySession.removeValue(requireNonNull(election.leader), election.name);
         election.leader = null;
         election.token = 0;
+        election.proclaimRevision = 0;
         election.isReleaseRequested = false;
         election.releaseReason = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED;
         setLeaderValue(election, ByteString.EMPTY);
@@ -397,6 +400,7 @@ public final class Elections {
         if (state.getToken() != 0) {
             CandidateState owner = state.getCandidates(0);
             grant(shard, sessions.getSession(owner.getSessionId(), 0), owner.getValue(), state.getToken());
+            shard.proclaimRevision = state.getProclaimRevision();
             if (state.getReleaseRequested()) {
                 requestRelease(shard, requireNonNull(ShardReleaseReason.forNumber(state.getReleaseReasonValue())));
             }

@@ -66,8 +66,14 @@ final class RequestValidator {
                 validateElectionName(request.getObserveLeader().getElection());
             case GET_SHARD_SET ->
                 ShardRequestValidator.validateName(request.getGetShardSet().getShardSet());
-            case OBSERVE_SHARD_SET ->
+            case OBSERVE_SHARD_SET -> {
                 ShardRequestValidator.validateName(request.getObserveShardSet().getShardSet());
+                checkBounds(
+                        "table_size",
+                        request.getObserveShardSet().getPosition().getTableSize(),
+                        0,
+                        Limits.MAX_SHARD_COUNT);
+            }
             case RENEW_SESSIONS,
                     RETURN_TICKET,
                     GET_SESSION,

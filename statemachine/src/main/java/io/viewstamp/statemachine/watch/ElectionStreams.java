@@ -25,12 +25,16 @@ final class ElectionStreams {
     /** A node closes a connection whose frame holds most of its send buffers for long. */
     private static final int GRANT_PAGE_BYTES = 1 << 20;
 
+    private record LeaderKey(LeaderInfo info) implements EncodingCache.Key<EncodedMessage> {}
+
     private final NamespaceState state;
+    private final FanOut fanOut;
     private final Subscriptions<String, LeaderStream> leaderStreams = new Subscriptions<>();
     private final Subscriptions<Long, GrantStream> grantStreams = new Subscriptions<>();
 
-    ElectionStreams(NamespaceState state) {
+    ElectionStreams(NamespaceState state, FanOut fanOut) {
         this.state = state;
+        this.fanOut = fanOut;
     }
 
     ResponseStream createLeaderStream(Request request, Caller caller) {
@@ -68,7 +72,8 @@ final class ElectionStreams {
         updates.forEach((sessionId, update) -> {
             for (GrantStream stream : grantStreams.getStreams(sessionId)) {
                 if (stream.checkReady()) {
-                    stream.send(Response.newBuilder().setWatchGrants(update));
+                    stream.resumeRevision = revision;
+                    stream.sendUpdate(update);
                 } else {
                     stream.hasMissedChange = true;
                 }
@@ -93,7 +98,7 @@ final class ElectionStreams {
         private @Nullable LeaderInfo lastInfo;
 
         LeaderStream(Request request, Caller caller) {
-            super(caller, request.getId());
+            super(fanOut, caller, request.getId());
             this.election = request.getObserveLeader().getElection();
         }
 
@@ -120,13 +125,21 @@ final class ElectionStreams {
                     || lastInfo.getToken() != info.getToken()
                     || !lastInfo.getValue().equals(info.getValue())) {
                 lastInfo = info;
-                send(Response.newBuilder().setLeader(info));
+                EncodedMessage encoded =
+                        fanOut.encodings.getEncoding(new LeaderKey(info), () -> new EncodedMessage(info.toByteArray()));
+                sendShared(Response.LEADER_FIELD_NUMBER, LeaderInfo.getDefaultInstance(), encoded.bytes());
             }
         }
     }
 
     private final class GrantStream extends ResponseStream {
         private final SessionRef reference;
+
+        /** The caller knows every current grant with a token up to this. */
+        private long resumeRevision;
+
+        /** The revision of the first page of an incomplete list. */
+        private long listRevision;
 
         /** The first election of the next page; empty unless a list of the grants is incomplete. */
         private String nextElection = "";
@@ -135,8 +148,14 @@ final class ElectionStreams {
         private boolean hasMissedChange;
 
         GrantStream(Request request, Caller caller) {
-            super(caller, request.getId());
+            super(fanOut, caller, request.getId());
             this.reference = request.getWatchGrants().getSession();
+            this.resumeRevision = request.getWatchGrants().getResumeRevision();
+        }
+
+        @Override
+        boolean hasPriority() {
+            return true;
         }
 
         @Override
@@ -154,7 +173,10 @@ final class ElectionStreams {
         void catchUp() {
             Session session = state.sessions.getSession(reference);
             GrantsUpdate.Builder update = listReplacedMemberships(session);
-            hasMissedChange &= !nextElection.isEmpty();
+            if (nextElection.isEmpty()) {
+                hasMissedChange = false;
+                listRevision = state.keys.getRevision();
+            }
             Iterable<Election> remaining =
                     state.elections.getElections(session).tailMap(nextElection).values();
             nextElection = "";
@@ -164,14 +186,21 @@ final class ElectionStreams {
                     nextElection = election.name;
                     break;
                 }
-                if (election.isLedBy(session)) {
+                if (election.isLedBy(session) && (election.token > resumeRevision || election.isReleaseRequested)) {
                     Grant grant = election.toGrant();
                     update.addGrants(grant);
                     pageBytes += grant.getSerializedSize();
                 }
             }
+            if (nextElection.isEmpty()) {
+                resumeRevision = listRevision;
+            }
             isBehind = !nextElection.isEmpty() || hasMissedChange;
-            send(Response.newBuilder().setWatchGrants(update));
+            sendUpdate(update);
+        }
+
+        void sendUpdate(GrantsUpdate.Builder update) {
+            send(Response.newBuilder().setWatchGrants(update.setResumeRevision(resumeRevision)));
         }
     }
 }

@@ -1,12 +1,15 @@
 package io.viewstamp.statemachine.watch;
 
+import com.google.protobuf.MessageLite;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.codec.SharedResponse;
 
-/** One open stream. While its caller is not writable it buffers nothing, and later catches up from the state. */
+/** One open stream. It is a position in the state and buffers nothing: if it cannot send a change, it later catches up. */
 public abstract class ResponseStream {
     final Caller caller;
     final long requestId;
+    private final FanOut fanOut;
 
     /** The size of the request that opened the stream. */
     int requestBytes;
@@ -14,15 +17,23 @@ public abstract class ResponseStream {
     /** The caller has not been sent the latest state. */
     boolean isBehind;
 
-    /** The stream is confirmed, and {@link #start} waits until its caller can receive. */
+    /** The stream is confirmed, and {@link #start} waits for its turn. */
     boolean isStartDeferred;
 
-    /** Carries keys or owners, whose volume must wait for the node's buffers. Grants and leaders never do. */
-    boolean isBulk;
-
-    ResponseStream(Caller caller, long requestId) {
+    ResponseStream(FanOut fanOut, Caller caller, long requestId) {
+        this.fanOut = fanOut;
         this.caller = caller;
         this.requestId = requestId;
+    }
+
+    /** Returns true for a stream that waits for its own connection only, and never for other streams. */
+    boolean hasPriority() {
+        return false;
+    }
+
+    /** Returns true for a stream of keys or owners, whose volume must wait for the node's buffers. */
+    boolean isBulk() {
+        return false;
     }
 
     /** Subscribes to changes and sends the first response. */
@@ -39,11 +50,22 @@ public abstract class ResponseStream {
 
     /** Returns true if a change may be sent now; otherwise the stream is behind from here on. */
     final boolean checkReady() {
-        isBehind = isBehind || !caller.isWritable();
+        if (!isBehind && !fanOut.canSendNow(this)) {
+            markBehind();
+        }
         return !isBehind;
+    }
+
+    final void markBehind() {
+        isBehind = true;
+        fanOut.scheduleCatchUp(this);
     }
 
     final void send(Response.Builder response) {
         caller.send(response.setId(requestId).build());
+    }
+
+    final void sendShared(int bodyFieldNumber, MessageLite ownFields, byte[] sharedFields) {
+        caller.send(new SharedResponse(requestId, bodyFieldNumber, ownFields, sharedFields));
     }
 }

@@ -12,20 +12,18 @@ import io.viewstamp.statemachine.HistoryPins;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
-import io.viewstamp.statemachine.log.TimeSlicer;
 import io.viewstamp.statemachine.namespace.Effects;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The open streams of a primary: their lifetimes, and the scheduling of those that are behind. */
+/** The open streams of a member: their admission and lifetimes. {@link FanOut} decides when they send. */
 public final class StreamTable {
     private static final int MAX_STREAM_COUNT = 262_144;
 
@@ -42,13 +40,7 @@ public final class StreamTable {
     private final ShardOwnerStreams ownerStreams;
     private final Map<Caller, Map<Long, ResponseStream>> streamsByCaller = new LinkedHashMap<>();
 
-    /** Streams that are behind and whose caller was writable, in round-robin order. */
-    private final LinkedHashSet<ResponseStream> catchUpQueue = new LinkedHashSet<>();
-
-    /** Callers with a stream that waits for the node's buffers, in round-robin order. */
-    private final LinkedHashSet<Caller> callersAwaitingBuffers = new LinkedHashSet<>();
-
-    private final TimeSlicer<ResponseStream> catchUpSlicer;
+    private final FanOut fanOut;
     private int streamCount;
     private long requestBytes;
 
@@ -60,10 +52,10 @@ public final class StreamTable {
     public StreamTable(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
         this.context = context;
         this.state = state;
-        this.watches = new Watches(context, options, state, pins);
-        this.electionStreams = new ElectionStreams(state);
-        this.ownerStreams = new ShardOwnerStreams(state);
-        this.catchUpSlicer = new TimeSlicer<>(context, catchUpQueue, () -> !state.isSuspended(), this::runCatchUpStep);
+        this.fanOut = new FanOut(context, state, this::runCatchUpStep);
+        this.watches = new Watches(context, options, state, pins, fanOut);
+        this.electionStreams = new ElectionStreams(state, fanOut);
+        this.ownerStreams = new ShardOwnerStreams(state, fanOut);
     }
 
     public boolean isEmpty() {
@@ -100,7 +92,6 @@ public final class StreamTable {
         };
         streamsByCaller.computeIfAbsent(caller, _ -> new LinkedHashMap<>()).put(request.getId(), stream);
         streamCount++;
-        stream.isBulk = request.hasWatch() || request.hasObserveShardSet();
         stream.requestBytes = request.getSerializedSize();
         requestBytes += stream.requestBytes;
         context.setStreamUsage(streamCount, requestBytes);
@@ -135,18 +126,18 @@ public final class StreamTable {
         try {
             state.checkActive();
             // Only a watch has a small first response.
-            stream.isStartDeferred = !(stream instanceof Watches.Watch) && !canSend(stream);
-            if (stream.isStartDeferred) {
-                stream.isBehind = true;
-            } else {
+            if (stream instanceof Watches.Watch) {
                 stream.start();
+            } else {
+                stream.isStartDeferred = true;
+                stream.isBehind = true;
             }
         } catch (RequestException exception) {
             failStream(stream, exception.getFailure());
             return;
         }
-        scheduleCatchUp(stream);
-        catchUpSlicer.drainQueue();
+        fanOut.scheduleCatchUp(stream);
+        fanOut.resumeDelivery();
     }
 
     public void removeStream(ResponseStream stream) {
@@ -158,8 +149,11 @@ public final class StreamTable {
         streamCount--;
         requestBytes -= stream.requestBytes;
         context.setStreamUsage(streamCount, requestBytes);
-        catchUpQueue.remove(stream);
+        fanOut.removeStream(stream);
         stream.stop();
+        if (streamCount == 0) {
+            fanOut.encodings.clear();
+        }
     }
 
     private void failStream(ResponseStream stream, Failure failure) {
@@ -181,26 +175,22 @@ public final class StreamTable {
 
     public void onCallerClosed(Caller caller) {
         copyStreams(caller).forEach(this::removeStream);
-        callersAwaitingBuffers.remove(caller);
+        fanOut.removeCaller(caller);
     }
 
     public void onCallerWritable(Caller caller) {
-        copyStreams(caller).forEach(this::scheduleCatchUp);
-        catchUpSlicer.drainQueue();
+        copyStreams(caller).forEach(fanOut::scheduleCatchUp);
+        fanOut.resumeDelivery();
     }
 
     /** No notification reports that the node's buffers are free again, so each tick calls this. */
     public void resumeStreamsAwaitingBuffers() {
-        for (int count = callersAwaitingBuffers.size(); count > 0 && !callersAwaitingBuffers.isEmpty(); count--) {
-            if (!callersAwaitingBuffers.getFirst().hasBufferCapacity()) {
-                return;
-            }
-            onCallerWritable(callersAwaitingBuffers.removeFirst());
-        }
+        fanOut.pollCallersAwaitingBuffers(this::onCallerWritable);
     }
 
-    /** Bounds the delay of a lost notification. */
+    /** Called about once a second. Bounds the delay of a lost notification, and the age of shared encodings. */
     public void resumePausedStreams() {
+        fanOut.encodings.clear();
         for (Caller caller : List.copyOf(streamsByCaller.keySet())) {
             if (caller.isWritable()) {
                 onCallerWritable(caller);
@@ -212,39 +202,18 @@ public final class StreamTable {
         watches.reportProgress();
     }
 
-    private void scheduleCatchUp(ResponseStream stream) {
-        if (stream.isBehind) {
-            catchUpQueue.add(stream);
-            stream.onCatchUpScheduled();
-        }
-    }
-
-    /** If this returns false, a notification or a tick resumes the stream. */
-    private boolean canSend(ResponseStream stream) {
-        if (!stream.caller.isWritable()) {
-            return false;
-        }
-        if (stream.isBulk && !stream.caller.hasBufferCapacity()) {
-            callersAwaitingBuffers.add(stream.caller);
-            return false;
-        }
-        return true;
-    }
-
     private void runCatchUpStep(ResponseStream stream) {
-        if (stream.isBehind && canSend(stream)) {
-            try {
-                if (stream.isStartDeferred) {
-                    stream.isStartDeferred = false;
-                    stream.isBehind = false;
-                    stream.start();
-                } else {
-                    stream.catchUp();
-                }
-                scheduleCatchUp(stream);
-            } catch (RequestException exception) {
-                failStream(stream, exception.getFailure());
+        try {
+            if (stream.isStartDeferred) {
+                stream.isStartDeferred = false;
+                stream.isBehind = false;
+                stream.start();
+            } else {
+                stream.catchUp();
             }
+            fanOut.scheduleCatchUp(stream);
+        } catch (RequestException exception) {
+            failStream(stream, exception.getFailure());
         }
     }
 
@@ -254,7 +223,7 @@ public final class StreamTable {
 
     public void onApplied(Effects effects) {
         if (watches.isRevisionLarge(effects.keyChangeCount)) {
-            watches.publishLargeRevision(effects.keyChangeCount, this::scheduleCatchUp);
+            watches.publishLargeRevision(effects.keyChangeCount);
         } else if (effects.keyChangeCount > 0) {
             watches.publishChanges(effects.keyChangeCount);
         }
@@ -276,6 +245,6 @@ public final class StreamTable {
                 failStream(stream, SessionTable.newNotFoundException(session.id).getFailure());
             }
         }
-        catchUpSlicer.drainQueue();
+        fanOut.resumeDelivery();
     }
 }

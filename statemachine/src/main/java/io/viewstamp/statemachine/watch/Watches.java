@@ -3,6 +3,7 @@ package io.viewstamp.statemachine.watch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
@@ -21,13 +22,11 @@ import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +48,8 @@ public final class Watches {
     /** Bounds the events in the unsent responses of all groups, which overlapping ranges multiply. */
     private static final int MAX_UNFLUSHED_EVENT_COUNT = 128 * 1024;
 
+    private static final byte[] NO_EVENTS = {};
+
     private static final int MAX_MISSED_PROGRESS_ROUNDS = 4;
     private static final long PROGRESS_ROUND_MILLIS = 1000;
 
@@ -58,7 +59,7 @@ public final class Watches {
     /** Owns the pin of a watch that may be opened again. */
     private record SuspendedWatch(Caller caller, WatchRequest parameters) {}
 
-    private static final class Group {
+    private final class Group {
         /** The request without its start revision. */
         final WatchRequest parameters;
 
@@ -81,11 +82,12 @@ public final class Watches {
 
         void flushResponse() {
             if (response != null) {
-                WatchResponse sharedResponse = response.build();
+                EventEncoder events = new EventEncoder(response.build().getEventsList(), fanOut.encodings);
+                WatchResponse ownFields = response.clearEvents().build();
                 response = null;
                 responseBytes = 0;
                 for (Watch watch : watches) {
-                    watch.publishResponse(sharedResponse);
+                    watch.publishEvents(ownFields, events);
                 }
             }
         }
@@ -125,6 +127,7 @@ public final class Watches {
     private final NamespaceState state;
     private final KeyStore keys;
     private final HistoryPins pins;
+    private final FanOut fanOut;
     private final Map<WatchRequest, Group> groups = new LinkedHashMap<>();
     private final RangeIndex<Group> groupIndex = new RangeIndex<>();
     private final List<Group> unflushedGroups = new ArrayList<>();
@@ -143,7 +146,8 @@ public final class Watches {
 
     private long withheldBytes;
 
-    Watches(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
+    Watches(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins, FanOut fanOut) {
+        this.fanOut = fanOut;
         this.context = context;
         this.options = options;
         this.state = state;
@@ -208,7 +212,7 @@ public final class Watches {
     }
 
     /** Leaves the affected watches behind the current revision; {@code changeCount} is 0 after a rollback. */
-    void publishLargeRevision(int changeCount, Consumer<Watch> catchUpScheduler) {
+    void publishLargeRevision(int changeCount) {
         if (changeCount > 0) {
             markAffectedGroups(changeCount);
             for (Group group : affectedGroups) {
@@ -217,7 +221,7 @@ public final class Watches {
                     if (!watch.isBehind) {
                         watch.nextRevision = Math.max(watch.nextRevision, keys.getRevision());
                         watch.updateLag();
-                        catchUpScheduler.accept(watch);
+                        fanOut.scheduleCatchUp(watch);
                     }
                 }
             }
@@ -296,7 +300,7 @@ public final class Watches {
     }
 
     /** The watches of one group in a {@link CatchUpStep}, and their events. */
-    private static final class Recipients {
+    private final class Recipients {
         final Group group;
         final List<Watch> watches = new ArrayList<>();
         final List<Event> events = new ArrayList<>();
@@ -304,7 +308,7 @@ public final class Watches {
         /** The index in the history of each event. */
         final IntArrayList changeIndexes = new IntArrayList();
 
-        private final Map<Integer, ByteString> chunksByStart = new HashMap<>();
+        final EventEncoder encoder = new EventEncoder(events, fanOut.encodings);
 
         Recipients(Group group) {
             this.group = group;
@@ -312,16 +316,6 @@ public final class Watches {
 
         int countEventsBefore(int changeIndex) {
             return History.findFirst(events.size(), index -> changeIndexes.getInt(index) >= changeIndex);
-        }
-
-        /** Encodes the events from {@code startIndex} on, once for all watches. */
-        ByteString encodeChunk(int startIndex) {
-            return chunksByStart.computeIfAbsent(
-                    startIndex,
-                    _ -> WatchResponse.newBuilder()
-                            .addAllEvents(events.subList(startIndex, events.size()))
-                            .build()
-                            .toByteString());
         }
     }
 
@@ -438,8 +432,13 @@ public final class Watches {
         private boolean hasJoinedStep;
 
         private Watch(Request request, Caller caller) {
-            super(caller, request.getId());
+            super(fanOut, caller, request.getId());
             this.request = request.getWatch();
+        }
+
+        @Override
+        boolean isBulk() {
+            return true;
         }
 
         @Override
@@ -458,7 +457,7 @@ public final class Watches {
             pins.releasePin(new SuspendedWatch(caller, group.parameters));
             pins.addUnownedPin(nextRevision, options.getPinTimeoutMillis());
             updateLag();
-            sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
+            sendResponse(NO_EVENTS, nextRevision - 1);
         }
 
         @Override
@@ -496,29 +495,21 @@ public final class Watches {
             }
         }
 
-        private void publishResponse(WatchResponse response) {
-            if (isBehind || response.getCompleteRevision() < nextRevision) {
+        private void publishEvents(WatchResponse ownFields, EventEncoder encoder) {
+            if (isBehind || ownFields.getCompleteRevision() < nextRevision) {
                 return;
             }
-            long firstRevision = getRevision(response.getEvents(0));
+            long firstRevision = getRevision(encoder.events.getFirst());
             if (!checkReady()) {
                 nextRevision = Math.max(nextRevision, firstRevision);
                 pins.addPin(this, nextRevision);
-            } else if (firstRevision >= nextRevision) {
-                sendResponse(response);
             } else {
-                // This watch started, or finished its catch-up, after the first of these events.
-                sendResponse(response.toBuilder()
-                        .clearEvents()
-                        .addAllEvents(selectUnsentEvents(response.getEventsList()))
-                        .build());
+                // This watch may have started, or finished its catch-up, after the first of these events.
+                int eventCount = encoder.events.size();
+                int firstEvent =
+                        History.findFirst(eventCount, index -> getRevision(encoder.events.get(index)) >= nextRevision);
+                sendResponse(ownFields, encoder.encodeRange(firstEvent, eventCount));
             }
-        }
-
-        private List<Event> selectUnsentEvents(List<Event> events) {
-            return events.stream()
-                    .filter(event -> getRevision(event) >= nextRevision)
-                    .toList();
         }
 
         private static long getRevision(Event event) {
@@ -532,7 +523,7 @@ public final class Watches {
                 return;
             }
             if (checkReady()) {
-                sendResponse(WatchResponse.newBuilder(), Math.max(nextRevision - 1, keys.getRevision()));
+                sendResponse(NO_EVENTS, Math.max(nextRevision - 1, keys.getRevision()));
             } else {
                 nextRevision = Math.max(nextRevision, keys.getRevision() + 1);
                 pins.addPin(this, nextRevision);
@@ -570,8 +561,9 @@ public final class Watches {
 
         /** {@code recipients} has all events from {@link #findNextChange} or earlier up to the change at {@code endIndex}. */
         private void finishStep(Recipients recipients, long completeRevision, int endIndex) {
-            if (!caller.isWritable()) {
-                // An earlier watch of this step has filled the same connection.
+            if (!fanOut.canSendNow(this)) {
+                // Earlier watches of this step have filled the same connection, or used up the delivery capacity.
+                laggingWatches.add(this);
                 return;
             }
             int startIndex = findNextChange();
@@ -586,7 +578,7 @@ public final class Watches {
             if (isProgressRequested && !isBehind) {
                 isProgressRequested = false;
                 if (hasEvents) {
-                    sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
+                    sendResponse(NO_EVENTS, nextRevision - 1);
                 }
             }
         }
@@ -601,10 +593,7 @@ public final class Watches {
             int firstWithheldEvent = Math.max(firstEvent, recipients.countEventsBefore(sentEndIndex));
             if (firstEvent < firstWithheldEvent || completeRevision >= nextRevision || endIndex == completeIndex) {
                 nextChangeIndex = sentEndIndex - completeIndex;
-                sendResponse(
-                        WatchResponse.newBuilder()
-                                .addAllEvents(recipients.events.subList(firstEvent, firstWithheldEvent)),
-                        completeRevision);
+                sendResponse(recipients.encoder.encodeRange(firstEvent, firstWithheldEvent), completeRevision);
             }
             nextChangeIndex = endIndex - completeIndex;
             if (firstWithheldEvent < recipients.events.size()) {
@@ -612,7 +601,8 @@ public final class Watches {
                     withheldEvents = new ResponseChunks(Response.WATCH_FIELD_NUMBER);
                     withholdingWatches.add(this);
                 }
-                ByteString chunk = recipients.encodeChunk(firstWithheldEvent);
+                ByteString chunk = UnsafeByteOperations.unsafeWrap(
+                        recipients.encoder.encodeRange(firstWithheldEvent, recipients.events.size()));
                 withheldEvents.addChunk(chunk);
                 withheldBytes += chunk.size();
             }
@@ -635,25 +625,29 @@ public final class Watches {
             withheldEvents = null;
         }
 
-        private void sendResponse(WatchResponse.Builder response, long completeRevision) {
-            sendResponse(response.setCompleteRevision(completeRevision)
-                    .setNextChangeIndex(nextChangeIndex)
-                    .setRevision(keys.getRevision())
-                    .build());
+        private void sendResponse(byte[] encodedEvents, long completeRevision) {
+            sendResponse(
+                    WatchResponse.newBuilder()
+                            .setCompleteRevision(completeRevision)
+                            .setNextChangeIndex(nextChangeIndex)
+                            .setRevision(keys.getRevision())
+                            .build(),
+                    encodedEvents);
         }
 
-        private void sendResponse(WatchResponse response) {
-            nextRevision = response.getCompleteRevision() + 1;
+        private void sendResponse(WatchResponse ownFields, byte[] encodedEvents) {
+            nextRevision = ownFields.getCompleteRevision() + 1;
             missedRoundCount = 0;
-            recentlySentBytes += response.getSerializedSize();
-            Response.Builder frame = Response.newBuilder().setWatch(response);
-            if (withheldEvents != null) {
-                recentlySentBytes += withheldEvents.getSizeBytes();
-                withheldEvents.addChunk(response.toByteString());
-                withheldEvents.appendTo(frame.setWatch(response.toBuilder().clearEvents()));
-                discardWithheldEvents();
+            recentlySentBytes += ownFields.getSerializedSize() + encodedEvents.length;
+            if (withheldEvents == null) {
+                sendShared(Response.WATCH_FIELD_NUMBER, ownFields, encodedEvents);
+                return;
             }
-            send(frame);
+            ResponseChunks chunks = withheldEvents;
+            recentlySentBytes += chunks.getSizeBytes();
+            discardWithheldEvents();
+            chunks.addChunk(UnsafeByteOperations.unsafeWrap(encodedEvents));
+            send(chunks.appendTo(Response.newBuilder().setWatch(ownFields)));
         }
     }
 }

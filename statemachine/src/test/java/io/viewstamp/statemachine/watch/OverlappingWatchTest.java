@@ -6,13 +6,9 @@ import static io.viewstamp.statemachine.Requests.watch;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.Event;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestGroup;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,29 +31,32 @@ class OverlappingWatchTest {
 
     @ParameterizedTest
     @ValueSource(ints = {10, 2_000})
-    void watchesShareTheObjectsOfTheirEvents(int watchCount) {
+    void watchesShareTheEncodingOfTheirEvents(int watchCount) {
         List<TestCaller> watchers = createKeysAndWatches(watchCount);
 
         group.execute(delete("k", "l"));
         group.execute(put("key", "later"));
 
-        Set<Event> distinctEvents = Collections.newSetFromMap(new IdentityHashMap<>());
         for (TestCaller watcher : watchers) {
             assertThat(watcher.getEvents())
                     .hasSize(KEY_COUNT + 1)
                     .isEqualTo(watchers.getFirst().getEvents());
-            distinctEvents.addAll(watcher.getEvents());
         }
-        assertThat(distinctEvents.size()).isLessThanOrEqualTo(watchCount / 10 * (KEY_COUNT + 1));
+        // Only the small event of the later put is encoded for each range.
+        assertThat(TestCaller.countEncodedBytes(watchers))
+                .isLessThanOrEqualTo(TestCaller.countReceivedBytes(watchers) / 10 + 32L * watchCount);
     }
 
     @Test
     void millionEventsOfOneRevisionAreNotCollectedAtOnce() {
         List<TestCaller> watchers = createKeysAndWatches(2_000);
-        watchers.forEach(watcher -> watcher.onSend = () -> group.nowMillis++);
+        watchers.forEach(watcher -> watcher.onSend = () -> group.deliveryCapacity--);
+        group.deliveryCapacity = 400;
 
         group.send(write(delete("k", "l")));
         group.applyEntries();
+        assertThat(watchers).allMatch(watcher -> watcher.responses.size() == 1);
+        group.runDeferredActions();
 
         assertThat(watchers.stream()
                         .filter(watcher -> watcher.responses.size() > 1)

@@ -1,9 +1,11 @@
 package io.viewstamp.statemachine.watch;
 
+import static io.viewstamp.statemachine.Requests.campaign;
 import static io.viewstamp.statemachine.Requests.compact;
 import static io.viewstamp.statemachine.Requests.executeAll;
 import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.watch;
+import static io.viewstamp.statemachine.Requests.watchGrants;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,11 +18,9 @@ import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestGroup;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +38,7 @@ class WatchTest {
     private void resumeCaller(TestCaller caller) {
         caller.responseLimit = Integer.MAX_VALUE;
         group.primary.onCallerWritable(caller);
+        group.runDeferredActions();
     }
 
     @Test
@@ -89,19 +90,17 @@ class WatchTest {
         for (int index = 0; index < 300; index++) {
             OpenWatch open = new OpenWatch(
                     new TestCaller(), List.of("a", "b", "c").get(random.nextInt(3)), random.nextInt(2, 35));
-            // Each response uses up the time slice, so the watches are behind at the same time.
-            open.caller.onSend = () -> group.nowMillis++;
             open.caller.responseLimit = random.nextInt(1, 40);
             group.send(watch(open.key, "", open.startRevision), open.caller);
             watches.add(open);
         }
         group.runConfirmations();
         writeRevisions(5);
+        group.deliveryCapacity = 0;
         watches.forEach(open -> resumeCaller(open.caller));
+        group.deliveryCapacity = 1;
         writeRevisions(1);
 
-        Set<Event> distinctEvents = Collections.newSetFromMap(new IdentityHashMap<>());
-        int eventCount = 0;
         for (OpenWatch open : watches) {
             assertThat(listRevisions(open.caller))
                     .isEqualTo(LongStream.rangeClosed(open.startRevision, group.getRevision())
@@ -110,17 +109,15 @@ class WatchTest {
             assertThat(open.caller.getEvents())
                     .map(event -> event.getKeyValue().getKey().toStringUtf8())
                     .containsOnly(open.key);
-            distinctEvents.addAll(open.caller.getEvents());
-            eventCount += open.caller.getEvents().size();
         }
-        assertThat(distinctEvents.size()).as("events read from the history").isLessThan(eventCount / 4);
+        List<TestCaller> callers = watches.stream().map(OpenWatch::caller).toList();
+        assertThat(TestCaller.countEncodedBytes(callers)).isLessThan(TestCaller.countReceivedBytes(callers) / 4);
     }
 
     @Test
     void sharedCatchUpStopsAtAFullConnection() {
         writeRevisions(3);
         TestCaller caller = new TestCaller();
-        caller.onSend = () -> group.nowMillis++;
         for (int requestId = 1; requestId <= 20; requestId++) {
             group.primary.handle(watch("c", "", 2).setId(requestId).build(), caller);
         }
@@ -133,9 +130,9 @@ class WatchTest {
         resumeCaller(caller);
         group.runDeferredActions();
         assertThat(caller.getEvents()).hasSize(60);
-        Set<Event> distinctEvents = Collections.newSetFromMap(new IdentityHashMap<>());
-        distinctEvents.addAll(caller.getEvents());
-        assertThat(distinctEvents.size()).as("events read from the history").isLessThanOrEqualTo(9);
+        // The 20 watches are served in at most 3 steps.
+        assertThat(20 * TestCaller.countEncodedBytes(List.of(caller)))
+                .isLessThanOrEqualTo(3 * TestCaller.countReceivedBytes(List.of(caller)));
     }
 
     @Test
@@ -231,7 +228,53 @@ class WatchTest {
         TestCaller second = group.openStream(watch("a", "c", 2));
         writeRevisions(1);
         assertThat(first.getEvents()).hasSize(2);
-        assertThat(first.responses.getLast().getWatch())
-                .isSameAs(second.responses.getLast().getWatch());
+        assertThat(first.sharedFields.getLast()).isSameAs(second.sharedFields.getLast());
+    }
+
+    @Test
+    void largeEventIsEncodedOnceAndReachesItsWatchesInSlicesAfterGrants() {
+        long sessionId = group.openSession(60_000);
+        TestCaller candidate = group.openStream(watchGrants(sessionId));
+        List<TestCaller> watchers = IntStream.range(0, 600)
+                .mapToObj(index -> group.openStream(watch("a", index % 2 == 0 ? "" : "b", 0)))
+                .toList();
+        watchers.forEach(watcher -> watcher.onSend = () -> group.deliveryCapacity--);
+        group.deliveryCapacity = 0;
+
+        group.execute(put("a", "v".repeat(100_000)));
+        group.execute(campaign("owner", sessionId));
+
+        assertThat(candidate.responses.getLast().getWatchGrants().getGrantsList())
+                .hasSize(1);
+        for (int servedCount = 0; servedCount <= watchers.size(); servedCount += 50) {
+            assertThat(watchers.stream()
+                            .filter(watcher -> !watcher.getEvents().isEmpty())
+                            .count())
+                    .isEqualTo(servedCount);
+            group.deliveryCapacity = 50;
+            group.runDeferredActions();
+        }
+        assertThat(watchers).allMatch(watcher -> watcher.getEvents().size() == 1);
+        assertThat(TestCaller.countEncodedBytes(watchers)).isBetween(100_000L, 101_000L);
+    }
+
+    @Test
+    void connectionWithManyWatchesDoesNotDelayAnotherByThem() {
+        TestCaller busy = new TestCaller();
+        for (int requestId = 1; requestId <= 2000; requestId++) {
+            group.primary.handle(watch("a", "", 0).setId(requestId).build(), busy);
+        }
+        TestCaller other = group.openStream(watch("a", "", 0));
+        busy.onSend = () -> group.deliveryCapacity--;
+        group.deliveryCapacity = 0;
+        group.execute(put("a", ""));
+
+        for (int slice = 0; slice < 2; slice++) {
+            group.deliveryCapacity = 10;
+            group.runDeferredActions();
+        }
+
+        assertThat(other.getEvents()).hasSize(1);
+        assertThat(busy.getEvents()).hasSize(20);
     }
 }

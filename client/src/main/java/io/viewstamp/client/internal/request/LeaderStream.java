@@ -29,7 +29,7 @@ final class LeaderStream extends ResumableStream<LeaderInfo> {
                         lastInfo.toBuilder().setRevision(info.getRevision()).build());
         if (!repeated && info.getRevision() >= lastInfo.getRevision()) {
             lastInfo = info;
-            deliver(info);
+            deliver(info, info.getSerializedSize());
         }
     }
 }

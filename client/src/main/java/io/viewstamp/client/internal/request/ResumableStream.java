@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Delivers a stream to a listener with a bounded backlog. When the listener falls behind, the stream is cancelled at
  * the node and reopened later, exactly as after a failover, so the connection never stops reading.
  */
-public abstract class ResumableStream<T extends MessageLite> implements Subscription, Completion {
+public abstract class ResumableStream<T> implements Subscription, Completion {
     static final long MAX_BACKLOG_BYTES = 4L * 1024 * 1024;
 
     /** An estimate of a queued message's memory beyond its serialized size. */
@@ -134,8 +134,8 @@ public abstract class ResumableStream<T extends MessageLite> implements Subscrip
         }
     }
 
-    protected final void deliver(T message) {
-        long sizeBytes = (long) message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+    protected final void deliver(T message, int messageBytes) {
+        long sizeBytes = (long) messageBytes + MESSAGE_OVERHEAD_BYTES;
         if (backlogBytes.addAndGet(sizeBytes) > MAX_BACKLOG_BYTES) {
             throttled = true;
             updateCall();

@@ -81,7 +81,7 @@ public final class WatchStream extends ResumableStream<WatchResponse> implements
             received = takeCompleteRevisions(received);
         }
         progressRequested &= received.getEventsCount() > 0;
-        deliver(received);
+        deliver(received, received.getSerializedSize());
     }
 
     private WatchResponse takeCompleteRevisions(WatchResponse last) {

@@ -11,7 +11,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchGrantsRequest;
 import org.jspecify.annotations.Nullable;
 
-/** The stream of one session's grants. Its first update lists them all, so reopening it repairs a missed report. */
+/** The stream of one session's grants. It resumes after a failover. After {@link #open} it lists all grants, which repairs a missed report. */
 final class GrantStream implements Completion {
     private static final long MAX_IDLE_NANOS = 60 * Durations.SECOND_NANOS;
 
@@ -25,6 +25,7 @@ final class GrantStream implements Completion {
     private long nextCountedRefusalNanos;
 
     private @Nullable Call call;
+    private long resumeRevision;
 
     /** {@link Durations#NEVER} while the stream is not needed or waits for its first update. */
     private long reopenNanos = Durations.NEVER;
@@ -36,11 +37,13 @@ final class GrantStream implements Completion {
     void open() {
         if (call == null) {
             reopenNanos = Durations.NEVER;
+            resumeRevision = 0;
             call = Call.createStream(
                             session.getNamespace().getChannel(),
                             () -> Request.newBuilder()
-                                    .setWatchGrants(
-                                            WatchGrantsRequest.newBuilder().setSession(session.getReference())),
+                                    .setWatchGrants(WatchGrantsRequest.newBuilder()
+                                            .setSession(session.getReference())
+                                            .setResumeRevision(resumeRevision)),
                             this)
                     .pinToGroup(session.getGroupId());
             call.start();
@@ -65,6 +68,7 @@ final class GrantStream implements Completion {
     @Override
     public void onSuccess(Response response) {
         refusalCount = 0;
+        resumeRevision = response.getWatchGrants().getResumeRevision();
         reopenNanos = session.getContext().getNowNanos() + MAX_IDLE_NANOS;
         session.dispatchUpdate(response.getWatchGrants());
     }

@@ -17,6 +17,7 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
     private final SimulatedNetwork network;
     private final SimulatedLoop loop;
     private long wallClockOffsetMicros;
+    private long receivedBytes;
 
     public SimulatedClientRuntime(SimulatedProcess process, SimulatedNetwork network) {
         this.process = process;
@@ -26,6 +27,10 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
 
     public void setWallClockOffsetMicros(long offsetMicros) {
         wallClockOffsetMicros = offsetMicros;
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes;
     }
 
     @Override
@@ -110,6 +115,7 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
 
         @Override
         public void onFrame(byte[] buffer, int offset, int length) {
+            receivedBytes += length;
             listener.onFrame(ByteBuffer.wrap(buffer, offset, length));
         }
 

@@ -269,6 +269,8 @@ class CommandsTest {
             assertThat(cli.run("shards status jobs --json").getJson().findValuesAsText("owner"))
                     .containsExactly("worker", "worker");
             assertThat(cli.run("shards status jobs").getText()).containsPattern("1 +worker +[0-9]+ +owned");
+            assertThat(cli.run("shards watch jobs --count 1").getJson().findValuesAsText("owner"))
+                    .containsExactly("worker", "worker");
         }
     }
 
