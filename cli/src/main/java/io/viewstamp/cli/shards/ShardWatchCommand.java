@@ -20,8 +20,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "watch",
         header = "Print the owners of a set, then each change, until interrupted.",
-        description = "Prints one JSON object per line. The first lists every owned shard, and each later one the shards"
-                + " whose owner has changed. The set need not exist.")
+        description =
+                "Prints one JSON object per line. The first lists every owned shard, and each later one the shards"
+                        + " whose owner has changed. The set need not exist.")
 final class ShardWatchCommand extends ClientCommand {
     @Parameters(paramLabel = "SET")
     String shardSet = "";
