@@ -51,6 +51,14 @@ With three of six nodes the same two executions exist, and the answer is the oth
 
 In 30% of the simulator's seeds the removal timeout is at most 30 s. In 5%, a superseded disk starts on another host and must exit.
 
+## Open: no member has frozen nodes
+
+Rule 3 leaves a group without any way to a quorum if each member has lost its state since it was last confirmed. A namespace is then confirmed by the catalog, but the catalog only by `confirm-restart`.
+Seed 31400254 at 060e5351 appears to be this case: within 3 s, two members of the catalog were wiped and the third was rolled back. One of about 6,000 seeds has failed.
+
+Letting such a replica accept replies from all nodes that it knows would end the wait. As it stands that is unsafe, because the side of a replaced group can remove the absent nodes, or give their names to
+empty ones. Two candidates are untested: a new replica adopts the frozen nodes of an unconfirmed member, and a replica with an old but intact disk keeps its own.
+
 ## Cost
 
 | Item | Cost |

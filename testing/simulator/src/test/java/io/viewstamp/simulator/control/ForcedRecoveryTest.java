@@ -2,6 +2,7 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testsupport.ExpectedFailure;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.MemberStatus;
@@ -206,6 +207,22 @@ class ForcedRecoveryTest {
         cluster.runExpectingFailure("n1", delayed, FailureCode.FAILED_PRECONDITION);
 
         assertThat(cluster.getStatus("n1", "default").getServing()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("A group waits for confirm-restart if each member has lost its state since its last confirmation")
+    void groupServesOnceAllNodesRunAlthoughEachMemberWasWipedWhileUnconfirmed() {
+        ScriptedCluster cluster = startWithReplacedNodes(6);
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).start());
+        for (String node : List.of("n1", "n2", "n3")) {
+            cluster.runForMillis(10_000);
+            cluster.getNode(node).restartEmpty();
+        }
+
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(30_000);
+
+        assertThat(cluster.getStatus("n1", "default").getServing()).isTrue();
     }
 
     @Test
