@@ -2,7 +2,7 @@
 
 **Found by** the authors. Each deletion leaves a catalog record and a gossip tombstone, and each removed node two gossip entries.
 
-**Still open.** Each record prevents a wrong answer, and no age makes it unnecessary:
+**A stated limit.** Each record prevents a wrong answer, and no age makes it unnecessary:
 
 | Record | Without it |
 |---|---|
@@ -15,4 +15,4 @@ An acknowledgement by all nodes does not suffice, because a removed node or a re
 new protocol state: one bound below which every unknown group id counts as deleted, one revision floor for all names, and a rule that
 refuses gossip from before a collection. Nodes of both releases would spread the old entries again. That is a new feature, and was not attempted.
 
-**Tests.** `ControlLimitsTest.recordsOfDeletedNamespacesAreCollected` and `recordsOfRemovedNodesAreCollected` are expected to fail.
+**Tests.** `ControlLimitsTest.deletedNamespaceLeavesASmallRecord` bounds the size, and `removedNodeStaysRecordedAsRemoved` shows the record.

@@ -23,7 +23,7 @@ replies are less than 5 s apart. `slowLearnerLeavesClientsAMinimumRate` requires
 
 **Cost.** Writes slow down to half of a slower learner's rate during its catch-up, and wait up to 5 s for one that stalls.
 
-## Still open: a learner below 0.8 MB/s
+## A stated limit: a learner below 0.8 MB/s
 
 **Found by** another independent tester (a model). Under 500 puts of 1 KiB a second, a spare node with syncs of 1.2 s or a link of 2 Mbit/s stayed a learner. No call failed.
 
@@ -34,4 +34,7 @@ whose client waits for its writes, the repair then ended at 250-700 KB/s. On rea
 With the slow link the clients were slowed to 95-190 puts a second, and 21,527 calls had failed after 105 s. That is worse than the bug, so the change was undone.
 A member that is slower than the load would also fall behind again once it had joined.
 
-**Test.** `SlowLearnerTest` is expected to fail.
+**Why it is a limit.** A learner that fetches less than the clients write never catches up, so the only remedy is to slow the clients to its rate. Until its next reply, a very slow learner looks like one that
+has stalled for good, and following it without a lower bound would let a node that is no member stop the namespace. The bound could be another number, but some bound must exist.
+
+**Test.** `SlowLearnerTest` shows that no write fails, and that the learner joins once the writes end.
