@@ -16,6 +16,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Shard balancing](decisions/shard-balancing.md)
 - [Shard callbacks: one queue and one deadline](decisions/shard-callbacks.md)
 - [Where the time of a handoff goes](decisions/shard-handoff.md)
+- Experiment: [Shard ownership in 0.3.0 and in Apache Helix](experiments/ownership-baseline.md)
 
 ## Supervised commands
 
@@ -27,21 +28,26 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [What happens after a leadership deadline passes](decisions/client-leadership.md)
 - [Packaging the client for applications](decisions/client-packaging.md)
 - [Which member a client uses, and what remains of a failover](decisions/client-policy.md)
+- [The Python client](decisions/python-client.md)
 - Experiment: [The cost of separate, mostly idle clients](experiments/separate-clients.md)
 
 ## Keys, watches and sessions
 
+- [One fan-out mechanism for all streams](decisions/fan-out.md)
 - [History for the readers that need it](decisions/history-retention.md)
 - [The key store: a copy-on-write tree and an undo log](decisions/key-store.md)
 - [Session expiry across view changes](decisions/session-expiry.md)
+- Experiment: [Measurements of the fan-out](experiments/fan-out.md)
 - Experiment: [Which backups get a Prepare at once](experiments/prepare-fan-out.md)
 
 ## The etcd API
 
 - [The etcd API](decisions/etcd-api.md)
 - [Budgets of the etcd API](decisions/etcd-budgets.md)
+- [What the etcd API must assume of its clients](decisions/etcd-client-assumptions.md)
 - [What real etcd consumers needed](decisions/etcd-consumers.md)
 - [Idle etcd watches](decisions/idle-etcd-watches.md)
+- [Release tickets](decisions/release-tickets.md)
 
 ## Replication, storage and recovery
 
@@ -61,12 +67,14 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 ## Membership, placement and upgrades
 
+- [Conditional administrative changes](decisions/conditional-administration.md)
 - [Identify disks and configurations, not names](decisions/disk-identity.md)
 - [Failure detection between nodes that share a group](decisions/failure-detector.md)
 - [Feature levels](decisions/feature-level.md)
 - [Gossip over TCP at a constant cost per node](decisions/gossip.md)
 - [Placement without a central planner](decisions/placement.md)
 - [Where primaries go](decisions/primary-placement.md)
+- [One release of version skew](decisions/version-skew.md)
 
 ## Deletion, restore and forced recovery
 
@@ -74,6 +82,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Which log a forced recovery continues from](decisions/forced-recovery.md)
 - [Locks across the replacement of a namespace](decisions/locks-across-replacement.md)
 - [Creating, deleting and replacing a namespace's group](decisions/namespace-lifecycle.md)
+- [The operator states the wait for locks](decisions/stated-lock-wait.md)
 
 ## Memory, disks and overload
 
@@ -117,10 +126,13 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Tests and tools
 
 - [How alternative designs were compared](decisions/comparison-method.md)
+- [One conformance suite for all clients](decisions/conformance-suite.md)
 - [The fault proxy](decisions/fault-proxy.md)
 - [History checker](decisions/history-checker.md)
+- [The packages of a hosted replica](decisions/hosting-packages.md)
 - [Launchers and start-up time](decisions/launchers.md)
 - [Load generator](decisions/load-generator.md)
+- [Benchmarks of shard ownership and of a fleet](decisions/ownership-benchmark.md)
 - [Runs of random-faults](decisions/random-faults.md)
 - [Frozen data of every release](decisions/release-fixtures.md)
 - [Fault scenarios on real processes](decisions/scenarios.md)

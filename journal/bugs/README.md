@@ -73,6 +73,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Invalid writes made valid ones time out](invalid-writes-stall-pipeline.md)
 - [One I/O stall starts over a thousand future threads](io-stall-starts-future-threads.md)
 - [Upgraded nodes helped a catalog of 0.1.0 to skip the wait for locks](outdated-client-skips-lock-wait.md)
+- [A slow Python call moved between members for ever](python-calls-move-for-ever.md)
 - [A raw command ignored the fence of its view](raw-command-ignores-view.md)
 - [Serial callbacks overlapped although none hung](serial-callbacks-overlap.md)
 - [`shutdownNow` no longer ended a callback executor](shutdown-leaves-watch-listener-blocked.md)
@@ -153,7 +154,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A log transfer on a slow link discarded every reply](restarted-transfers-discard-replies.md)
 - [After nodes stop one after another, a running majority may not serve](sequential-stop.md)
 - [Nodes that shared a runtime directory marked intact disks as lost](shared-runtime-directory.md)
-- [Views change without a fault (open)](short-pauses-change-views.md)
+- [Views change without a fault](short-pauses-change-views.md)
 - [Recovery under full load exceeds 5 s (open)](slow-recovery-under-load.md)
 - [Syncs of over 2 s on a majority changed views without end](slow-syncs-change-views.md)
 - [Starts that neither ended nor failed](start-never-ends.md)
@@ -240,6 +241,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A burst on a slow link cost a live client its leadership](burst-costs-leadership.md)
 - [Cached results exhaust the heap](cached-results-exhaust-heap.md)
 - [The catch-up of many paused clients ends a node](catch-up-exhausts-heap.md)
+- [A member without memory was offered the same oversized checkpoint forever](checkpoint-keeps-compacted-history.md)
 - [One storage failure ended a node with OutOfMemoryError](closed-run-stays-in-memory.md)
 - [Checkpoints fill the disk](concurrent-checkpoints-fill-disk.md)
 - [A dead receiver of a state transfer throttles writes for 10 s](dead-receiver-throttles-writes.md)
@@ -280,6 +282,10 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Nodes that 0.2.0 has filled stop serving during their upgrade](upgraded-full-nodes-stay-behind.md)
 - [A view change gives a member the entries that it has refused](view-change-bypasses-memory-limit.md)
 
+## Speed
+
+- [Files were not read as people type them](configuration-as-typed.md)
+
 ## Security
 
 - [Clients accept a revoked node certificate](client-accepts-revoked-node.md)
@@ -303,6 +309,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 - [`DevTest` used an unreserved port](dev-test-uses-unreserved-port.md)
 - [The JUnit extension failed a test that ended interrupted](junit-fails-interrupted-test.md)
+- [Netty reported a leaked buffer during the tests](leaked-buffers-in-tests.md)
 - [The test suite ran no earlier release](mixed-versions-untested.md)
 - [Races in tests with real processes or clocks](races-in-process-tests.md)
 - [The simulator required progress during a slow shutdown](simulator-overlaps-slow-shutdown.md)
