@@ -1,6 +1,5 @@
 package io.viewstamp.server.api;
 
-import io.viewstamp.management.NodeDisk;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.Route;
@@ -29,7 +28,7 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     long getDiskId();
 
     /** Makes handshakes refuse the disks that {@code disk} has superseded, and invite an empty node with its seeds. */
-    void setPeerDisk(NodeDisk disk);
+    void setPeerDisk(PeerDisk disk);
 
     /** Ends the process, and keeps its data directory. */
     void exitAsSuperseded(String successorAddress);

@@ -7,6 +7,7 @@ import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeDisk;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
@@ -203,7 +204,7 @@ public final class ClusterController implements ControlPlane {
 
         @Override
         public void onDiskChanged(NodeDisk disk) {
-            dataPlane.setPeerDisk(disk);
+            dataPlane.setPeerDisk(new PeerDisk(disk.node(), disk.diskId(), disk.version(), disk.address(), disk.seedsHash(), disk::supersedes));
         }
 
         @Override

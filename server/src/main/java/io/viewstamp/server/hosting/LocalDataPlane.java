@@ -1,6 +1,6 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.management.NodeDisk;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.Request;
@@ -116,7 +116,7 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void setPeerDisk(NodeDisk disk) {
+    public void setPeerDisk(PeerDisk disk) {
         transport.getIdentities().setDisk(disk);
     }
 

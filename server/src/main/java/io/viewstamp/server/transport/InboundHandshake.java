@@ -1,6 +1,6 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.management.NodeDisk;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -88,7 +88,7 @@ final class InboundHandshake implements ChannelListener {
                 .setNodeName(transport.getSettings().nodeName())
                 .build();
         String mismatch = findMismatch(hello, reply);
-        NodeDisk successor = transport.getIdentities().findSuccessor(hello.getPeer());
+        PeerDisk successor = transport.getIdentities().findSuccessor(hello.getPeer());
         if (mismatch != null) {
             logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);

@@ -1,6 +1,6 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.management.NodeDisk;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
@@ -111,7 +111,7 @@ final class OutboundHandshake implements ChannelListener {
             fail(false, "this node is superseded");
             return;
         }
-        NodeDisk successor = transport.getIdentities().findSuccessor(reply);
+        PeerDisk successor = transport.getIdentities().findSuccessor(reply);
         if (successor == null) {
             transport.recordFeatureLevel(reply.getNodeName(), reply.getFeatureLevel());
         } else if (!node.isEmpty()) {

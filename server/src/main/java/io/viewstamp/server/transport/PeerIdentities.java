@@ -1,6 +1,6 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.management.NodeDisk;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.DiskVersion;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What handshakes check beyond a node's name: its disk, and for an empty node its seeds. Thread-safe. */
 public final class PeerIdentities {
     private final String ownName;
-    private final Map<String, NodeDisk> disksByNode = new ConcurrentHashMap<>();
+    private final Map<String, PeerDisk> disksByNode = new ConcurrentHashMap<>();
     private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
     private volatile DiskVersion ownDisk = DiskVersion.getDefaultInstance();
     private volatile long ownSeedsHash;
@@ -28,7 +28,7 @@ public final class PeerIdentities {
     }
 
     /** Control loop. */
-    public void setDisk(NodeDisk disk) {
+    public void setDisk(PeerDisk disk) {
         disksByNode.put(disk.node(), disk);
         if (disk.node().equals(ownName) && disk.diskId() == ownDisk.getDiskId()) {
             ownDisk = ownDisk.toBuilder().setVersion(disk.version()).build();
@@ -49,7 +49,7 @@ public final class PeerIdentities {
 
     /** Returns a hello with this node's disk and what it knows of {@code expectedNode}. */
     PeerHello.Builder createPeerHello(String expectedNode) {
-        NodeDisk expected = disksByNode.get(expectedNode);
+        PeerDisk expected = disksByNode.get(expectedNode);
         return PeerHello.newBuilder()
                 .setDisk(ownDisk)
                 .setExpectedNodeRemoved(removedNodes.contains(expectedNode))
@@ -63,21 +63,21 @@ public final class PeerIdentities {
 
     /** Returns the disk that has superseded the sender of {@code hello}, or null. */
     @Nullable
-    NodeDisk findSuccessor(PeerHello hello) {
+    PeerDisk findSuccessor(PeerHello hello) {
         return findSuccessor(hello.getNodeName(), hello.getDisk(), hello.getAdvertisedAddress());
     }
 
     @Nullable
-    NodeDisk findSuccessor(HelloReply reply) {
+    PeerDisk findSuccessor(HelloReply reply) {
         return findSuccessor(reply.getNodeName(), reply.getDisk(), reply.getAdvertisedAddress());
     }
 
-    private @Nullable NodeDisk findSuccessor(String node, DiskVersion disk, String address) {
-        NodeDisk holder = disksByNode.get(node);
-        return holder != null && holder.supersedes(disk.getDiskId(), disk.getVersion(), address) ? holder : null;
+    private @Nullable PeerDisk findSuccessor(String node, DiskVersion disk, String address) {
+        PeerDisk holder = disksByNode.get(node);
+        return holder != null && holder.rule().supersedes(disk.getDiskId(), disk.getVersion(), address) ? holder : null;
     }
 
-    static String describeSupersession(NodeDisk successor) {
+    static String describeSupersession(PeerDisk successor) {
         return "another data directory has superseded that of node " + successor.node() + ", at " + successor.address();
     }
 }
