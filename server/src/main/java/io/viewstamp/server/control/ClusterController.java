@@ -7,7 +7,6 @@ import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeDisk;
-import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
@@ -19,6 +18,7 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.NodeHealth;
 import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.server.control.admin.DeadNodeRemover;
 import io.viewstamp.server.control.admin.RequestHandler;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
@@ -204,7 +204,8 @@ public final class ClusterController implements ControlPlane {
 
         @Override
         public void onDiskChanged(NodeDisk disk) {
-            dataPlane.setPeerDisk(new PeerDisk(disk.node(), disk.diskId(), disk.version(), disk.address(), disk.seedsHash(), disk::supersedes));
+            dataPlane.setPeerDisk(new PeerDisk(
+                    disk.node(), disk.diskId(), disk.version(), disk.address(), disk.seedsHash(), disk::supersedes));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -13,6 +12,7 @@ import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.security.AuthenticationException;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.Principal;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.security.AuthenticationException;
+import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;

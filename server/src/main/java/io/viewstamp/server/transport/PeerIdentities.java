@@ -1,9 +1,9 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.protocol.DiskVersion;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.server.api.PeerDisk;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
