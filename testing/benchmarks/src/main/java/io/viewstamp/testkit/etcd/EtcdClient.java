@@ -42,8 +42,8 @@ public final class EtcdClient implements AutoCloseable {
     private final EtcdConnection connection;
     private final Map<String, String> headers;
 
-    /** The open calls of {@link #startCall} on this connection, which may have unread responses. */
-    private final Set<ClientCall<?, ?>> limitedCalls;
+    /** The open streams on this connection, which may have unread responses. */
+    private final Set<ClientCall<?, ?>> openStreams;
 
     /** Runs on an event loop that such clients share. An empty {@code namespace} sends no header. */
     public EtcdClient(String endpoint, String namespace) {
@@ -66,8 +66,8 @@ public final class EtcdClient implements AutoCloseable {
             EventLoopGroup loop,
             EtcdConnection connection,
             Map<String, String> headers,
-            Set<ClientCall<?, ?>> limitedCalls) {
-        this.limitedCalls = limitedCalls;
+            Set<ClientCall<?, ?>> openStreams) {
+        this.openStreams = openStreams;
         this.loop = loop;
         this.connection = connection;
         this.headers = headers;
@@ -86,7 +86,7 @@ public final class EtcdClient implements AutoCloseable {
     public EtcdClient withHeader(String name, String value) {
         Map<String, String> extended = new HashMap<>(headers);
         extended.put(name, value);
-        return new EtcdClient(loop, connection, extended, limitedCalls);
+        return new EtcdClient(loop, connection, extended, openStreams);
     }
 
     public EtcdClient withNamespace(String namespace) {
@@ -143,7 +143,14 @@ public final class EtcdClient implements AutoCloseable {
     /** Starts a stream, from which the caller must request responses. */
     public <Q, R> ClientCall<Q, R> openStream(
             MethodDescriptor<Q, R> method, Consumer<R> onResponse, Consumer<StatusRuntimeException> onEnd) {
-        return connection.openStream(method, createHeaders(), onResponse, onEnd);
+        CompletableFuture<StatusRuntimeException> end = new CompletableFuture<>();
+        ClientCall<Q, R> call = connection.openStream(method, createHeaders(), onResponse, status -> {
+            end.complete(status);
+            onEnd.accept(status);
+        });
+        openStreams.add(call);
+        var _ = end.thenRun(() -> openStreams.remove(call));
+        return call;
     }
 
     /** Starts a stream that accepts any number of responses. */
@@ -163,8 +170,6 @@ public final class EtcdClient implements AutoCloseable {
             // The cause has the trailers.
             result.status.complete(end.getStatus().withCause(end));
         });
-        limitedCalls.add(call);
-        var _ = result.status.thenRun(() -> limitedCalls.remove(call));
         if (responseCount > 0) {
             call.request(responseCount);
         }
@@ -184,7 +189,7 @@ public final class EtcdClient implements AutoCloseable {
     @Override
     public void close() {
         // gRPC never releases the unread responses of a stream that the node has ended.
-        limitedCalls.forEach(call -> call.request(Integer.MAX_VALUE));
+        openStreams.forEach(call -> call.request(Integer.MAX_VALUE));
         connection.close();
         if (!loop.equals(SHARED_LOOP)) {
             loop.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();

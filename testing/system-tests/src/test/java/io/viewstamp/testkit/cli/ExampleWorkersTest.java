@@ -104,8 +104,8 @@ class ExampleWorkersTest {
                         "routes",
                         Integer.toString(SHARD_COUNT),
                         Integer.toString(TTL_SECONDS)));
-        startUnlessAlive("python", buildJoinCommand("python", "python3 ../examples/python/shard_worker.py"));
-        startUnlessAlive("node", buildJoinCommand("node", "node ../examples/node/shard-worker.js"));
+        startUnlessAlive("python", buildJoinCommand("python", "python3 ../../examples/python/shard_worker.py"));
+        startUnlessAlive("node", buildJoinCommand("node", "node ../../examples/node/shard-worker.js"));
         waitForEvenWork("java", "python", "node");
     }
 

@@ -329,9 +329,17 @@ final class RandomSequences {
             stream.request(Integer.MAX_VALUE);
         }
         requests.forEach(stream::sendMessage);
+        if (method.getType().clientSendsOneMessage()) {
+            // gRPC holds the only request of a call until this.
+            stream.halfClose();
+        }
         // The future takes the exception of a cancellation after the client has been closed.
         var _ = CompletableFuture.runAsync(
-                () -> stream.cancel("the sequence has ended", null),
+                () -> {
+                    // gRPC never releases the unread responses of a stream that the node has ended.
+                    stream.request(Integer.MAX_VALUE);
+                    stream.cancel("the sequence has ended", null);
+                },
                 CompletableFuture.delayedExecutor(random.nextInt(1, 6), TimeUnit.SECONDS));
     }
 
