@@ -42,6 +42,8 @@ The search for the first survivor also found [a bug in the Python client](../bug
 Every check is an upper bound on the suite's clock, or a wait of 60 s. Sessions have a TTL of 60 s, except 9 to 20 s where the deadline is the subject. One false failure occurred: a late duplicate of the previous write
 triggered the fault of `write-outcomes`. An interceptor must select its message by content, because every client hedges on a loaded machine.
 
+Ten runs, five per language, then passed while either all processes or only the adapter were stopped for 2 s, every 7 to 12 s.
+
 ## Cost and limits
 
 - About 40 s per language on 4 cores, most of it spent waiting for TTLs.
