@@ -40,7 +40,7 @@ The same rule lets new observers share a whole table that is up to a second old 
 
 **Grants** resume by token as well. A release request has no revision, so it is always listed.
 
-**The client** keeps chunks of 128 shards, with a token and a reference to an interned worker each, and copies only the chunks that change. It applies updates on its loop, and at most one table waits for the listener.
+**The client** keeps a tree with leaves of 32 shards, each a token and a reference to an interned worker, and copies only the paths that change. It applies updates on its loop, and at most one table waits for the listener.
 
 ## Options that were not built
 
@@ -66,5 +66,6 @@ The same rule lets new observers share a whole table that is up to a second old 
 
 - The first version used revision 0 for "no table", and then -1, while the check of a position still compared with that constant. An empty position then counted as one at revision 0.
   The seeded test, which compares every complete table with the state, found it in 5 of 12 seeds.
+- The client's first table had one level of chunks with 128 shards. With 5,000 routers in one JVM, every change then left 8 MB for the collector to copy, and its pauses were the whole tail of the router delay.
 
 The measurements are in [../experiments/fan-out.md](../experiments/fan-out.md).

@@ -105,4 +105,26 @@ class ShardObserverTest extends ScriptedTest {
         assertThat(tables).map(owners -> owners.getChangedShards().size()).containsExactly(50_000, 1);
         getValue(opened).close();
     }
+
+    @Test
+    void slowListenerGetsOnlyTheLatestTableWithAllItsChanges() {
+        List<Runnable> callbacks = new ArrayList<>();
+        CompletableFuture<Subscription> opened = cluster.createBuilder()
+                .callbackExecutor(callbacks::add)
+                .build()
+                .getNamespace(ScriptedCluster.NAMESPACE)
+                .observeShardSetAsync("s", tables::add);
+        Exchange stream = a.take(Request.BodyCase.OBSERVE_SHARD_SET);
+        for (int token = 10; token < 30_000; token++) {
+            stream.respond(createUpdate(false, Map.of(token % 3, token)));
+        }
+        while (!callbacks.isEmpty()) {
+            callbacks.remove(0).run();
+        }
+
+        assertThat(a.takeAll(Request.BodyCase.OBSERVE_SHARD_SET)).isEmpty();
+        assertThat(tables).map(ShardOwners::getChangedShards).containsExactly(List.of(0, 1, 2));
+        assertThat(tables.get(0).getOwner(2)).map(ShardOwner::token).contains(29_999L);
+        getValue(opened).close();
+    }
 }

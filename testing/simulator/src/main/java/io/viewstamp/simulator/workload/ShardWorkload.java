@@ -56,6 +56,7 @@ final class ShardWorkload {
     private final Namespace operatorNamespace;
     private final List<ShardProcess> startedProcesses = new ArrayList<>();
     private final List<ShardProcess> runningProcesses = new ArrayList<>();
+    private final OwnerTableChecker tableChecker = new OwnerTableChecker(MAX_SHARD_COUNT);
     private @Nullable ShardOwners observedOwners;
     private @Nullable ShardSetStatus status;
     private boolean faultsActive = true;
@@ -74,8 +75,13 @@ final class ShardWorkload {
     void start() {
         hosts.forEach(this::startProcess);
         operator.retryCall(
-                () -> operatorNamespace.observeShardSetAsync(SHARD_SET, owners -> observedOwners = owners), _ -> {});
+                () -> operatorNamespace.observeShardSetAsync(SHARD_SET, this::onOwnersObserved), _ -> {});
         scheduleEvent();
+    }
+
+    private void onOwnersObserved(ShardOwners owners) {
+        observedOwners = owners;
+        tableChecker.addTable(owners);
     }
 
     private void startProcess(String host) {
@@ -159,6 +165,7 @@ final class ShardWorkload {
     void readStatus() {
         if (faultsActive) {
             operator.onCompletion(operatorNamespace.listShardSetsAsync(), this::countStuckWorkers, _ -> {});
+            operator.onCompletion(operatorNamespace.getShardSetStatusAsync(SHARD_SET), tableChecker::addStatus, _ -> {});
         } else {
             operator.onCompletion(operatorNamespace.getShardSetStatusAsync(SHARD_SET), read -> status = read, _ -> {});
         }
@@ -187,7 +194,7 @@ final class ShardWorkload {
                 || observedOwners.getShardCount() != status.shards().size()) {
             return List.of("an observed shard count equal to that of status=" + status);
         }
-        List<String> missing = new ArrayList<>();
+        List<String> missing = new ArrayList<>(tableChecker.getViolations());
         if (runningProcesses.size() != hosts.size()
                 || status.workers().stream().filter(ShardWorkload::isSettled).count() != hosts.size()) {
             missing.add("one working process per instance; workers=" + status.workers());

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.grpc.Status;
+import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.Session;
@@ -14,6 +15,7 @@ import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardSetAdmin;
 import io.viewstamp.client.ShardSetOverview;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.WatchEvent;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.AdminRequest;
@@ -36,9 +38,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +68,24 @@ class AuthorizationTest extends SecuredClusterFixture {
         assertThat(anonymous.getPath("/live")).isEqualTo(new HttpCaller.Reply(200, ""));
         Polling.waitUntil(
                 "readiness", TIMEOUT, () -> anonymous.getPath("/ready").equals(new HttpCaller.Reply(200, "")));
+    }
+
+    /** The node passes one buffer to the TLS handlers of all these connections. */
+    @Test
+    void largeEventReachesEachReaderIntactOverTls() throws Exception {
+        byte[] value = new byte[300_000];
+        new Random(1).nextBytes(value);
+        BlockingQueue<WatchEvent> events = new LinkedBlockingQueue<>();
+        try (ViewstampClient reader = openClient("reader");
+                ViewstampClient writer = openClient("writer")) {
+            for (int index = 0; index < 20; index++) {
+                (index % 2 == 0 ? reader : writer).getNamespace("orders").watch(KeyRange.key("large"), 0, events::add);
+            }
+            writer.getNamespace("orders").put("large", value);
+            Polling.waitUntil("all events", TIMEOUT, () -> events.size() == 20);
+            assertThat(events)
+                    .allMatch(event -> Arrays.equals(event.entry().value().toByteArray(), value));
+        }
     }
 
     @Test
