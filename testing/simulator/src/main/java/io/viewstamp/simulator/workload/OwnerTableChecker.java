@@ -24,7 +24,8 @@ final class OwnerTableChecker {
 
     void addTable(ShardOwners owners) {
         long[] tokens = new long[maxShardCount];
-        Arrays.setAll(tokens, shard -> owners.getOwner(shard).map(ShardOwner::token).orElse(0L));
+        Arrays.setAll(
+                tokens, shard -> owners.getOwner(shard).map(ShardOwner::token).orElse(0L));
         addTokens(owners.getRevision(), tokens);
     }
 
@@ -39,8 +40,10 @@ final class OwnerTableChecker {
     }
 
     private void addTokens(long revision, long[] tokens) {
-        tables.headMap(revision, true).forEach((earlierRevision, earlier) -> checkOrder(earlierRevision, earlier, revision, tokens));
-        tables.tailMap(revision, true).forEach((laterRevision, later) -> checkOrder(revision, tokens, laterRevision, later));
+        tables.headMap(revision, true)
+                .forEach((earlierRevision, earlier) -> checkOrder(earlierRevision, earlier, revision, tokens));
+        tables.tailMap(revision, true)
+                .forEach((laterRevision, later) -> checkOrder(revision, tokens, laterRevision, later));
         tables.put(revision, tokens);
     }
 

@@ -74,8 +74,7 @@ final class ShardWorkload {
 
     void start() {
         hosts.forEach(this::startProcess);
-        operator.retryCall(
-                () -> operatorNamespace.observeShardSetAsync(SHARD_SET, this::onOwnersObserved), _ -> {});
+        operator.retryCall(() -> operatorNamespace.observeShardSetAsync(SHARD_SET, this::onOwnersObserved), _ -> {});
         scheduleEvent();
     }
 
@@ -165,7 +164,8 @@ final class ShardWorkload {
     void readStatus() {
         if (faultsActive) {
             operator.onCompletion(operatorNamespace.listShardSetsAsync(), this::countStuckWorkers, _ -> {});
-            operator.onCompletion(operatorNamespace.getShardSetStatusAsync(SHARD_SET), tableChecker::addStatus, _ -> {});
+            operator.onCompletion(
+                    operatorNamespace.getShardSetStatusAsync(SHARD_SET), tableChecker::addStatus, _ -> {});
         } else {
             operator.onCompletion(operatorNamespace.getShardSetStatusAsync(SHARD_SET), read -> status = read, _ -> {});
         }
