@@ -20,6 +20,7 @@ import io.viewstamp.server.control.rpc.ControlProto.DigestLog;
 import io.viewstamp.server.control.rpc.ControlProto.DigestLogReply;
 import io.viewstamp.server.control.rpc.ControlProto.ProbeReply;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
 import io.viewstamp.server.control.rpc.Futures;
@@ -83,7 +84,7 @@ final class CallHandler {
                                         ? setAsideReplicas.listReplicas()
                                         : completedFuture(List.<SetAsideReplica>of()),
                                 (survey, setAside) ->
-                                        reply.setSurvey(addControlState(survey).addAllSetAsideReplicas(setAside)));
+                                        reply.setSurvey(addControlState(call.getSurvey(), survey).addAllSetAsideReplicas(setAside)));
             case LIST_UNCOMMITTED_CHANGES ->
                 exporter.listUncommittedChanges(call.getListUncommittedChanges())
                         .thenApply(reply::setUncommittedChanges);
@@ -145,9 +146,9 @@ final class CallHandler {
         return reply;
     }
 
-    private SurveyReply.Builder addControlState(SurveyReply survey) {
+    private SurveyReply.Builder addControlState(Survey request, SurveyReply survey) {
         SurveyReply.Builder reply =
-                survey.toBuilder().setDiskId(dataPlane.getDiskId()).addAllAwaitedNodes(catalogHost.getAwaitedNodes());
+                survey.toBuilder().setDiskId(dataPlane.getDiskId()).addAllAwaitedNodes(catalogHost.getAwaitedNodes()).addAllFrozenNodes(suspensions.exportFrozenNodes(request.getUnfrozenGroupIdsList()));
         reply.getReplicasBuilderList()
                 .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId()))
                         .setConfirmationOverdue(suspensions.isConfirmationOverdue(replica.getGroupId())));

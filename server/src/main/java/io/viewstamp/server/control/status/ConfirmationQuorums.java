@@ -2,7 +2,7 @@ package io.viewstamp.server.control.status;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.NodeDisk;
-import io.viewstamp.server.api.LocalGroups;
+import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.ConfirmationRecord;
 import io.viewstamp.server.control.rpc.ControlProto.ConfirmationRecord.FrozenNodes;
@@ -16,26 +16,32 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the replies of other nodes confirm a restarted replica. The first restart after its last confirmation
  * durably freezes the nodes that count, so no later join or removal gives the members of a replaced group a majority. A
- * replica that has never been confirmed has no such nodes. See journal/decisions/restart-confirmation.md.
+ * replica that has never been confirmed, or has lost its state, adopts the frozen nodes of another member. See journal/decisions/restart-confirmation.md.
  */
 final class ConfirmationQuorums {
     private static final String RECORD_KEY = "control/confirmations";
 
     private final ControlContext context;
-    private final LocalGroups localGroups;
+    private final DataPlane dataPlane;
     private final Set<Long> confirmedGroupIds = new TreeSet<>();
-    private final Map<Long, List<KnownNode>> frozenNodesByGroupId = new TreeMap<>();
+    private final Map<Long, Quorum> quorumsByGroupId = new TreeMap<>();
 
     /** The processes whose gossip state this process has merged, by node name. */
-    private final Map<String, KnownNode> repliesByNode = new HashMap<>();
+    private final Map<String, NodeReply> repliesByNode = new HashMap<>();
 
-    ConfirmationQuorums(ControlContext context, LocalGroups localGroups) {
+    /** Replies to polls before {@code firstPollNumber} do not count, since they may precede the replica and a recovery. */
+    private record Quorum(List<KnownNode> nodes, long firstPollNumber) {}
+
+    private record NodeReply(KnownNode node, long pollNumber) {}
+
+    ConfirmationQuorums(ControlContext context, DataPlane dataPlane) {
         this.context = context;
-        this.localGroups = localGroups;
+        this.dataPlane = dataPlane;
     }
 
     /**
@@ -55,15 +61,15 @@ final class ConfirmationQuorums {
                     RECORD_KEY);
             lastConfirmedIds = record.getConfirmedGroupIdsList();
             for (FrozenNodes frozen : record.getFrozenNodesList()) {
-                frozen.getGroupIdsList().forEach(groupId -> frozenNodesByGroupId.put(groupId, frozen.getNodesList()));
+                Quorum quorum = new Quorum(frozen.getNodesList(), 0);
+                frozen.getGroupIdsList().forEach(groupId -> quorumsByGroupId.put(groupId, quorum));
             }
         }
-        List<KnownNode> knownNodes =
-                context.getNodeNames().stream().map(this::describeKnownNode).toList();
-        lastConfirmedIds.forEach(groupId -> frozenNodesByGroupId.put(groupId, knownNodes));
-        frozenNodesByGroupId.keySet().retainAll(intactGroupIds);
-        repliesByNode.put(
-                context.identity().name(), describeKnownNode(context.identity().name()));
+        Quorum knownNodes = new Quorum(
+                context.getNodeNames().stream().map(this::describeKnownNode).toList(), 0);
+        lastConfirmedIds.forEach(groupId -> quorumsByGroupId.put(groupId, knownNodes));
+        quorumsByGroupId.keySet().retainAll(intactGroupIds);
+        addReply(context.identity().name(), dataPlane.getDiskId(), Long.MAX_VALUE);
         storeRecord();
     }
 
@@ -81,28 +87,56 @@ final class ConfirmationQuorums {
                 .build();
     }
 
-    void addReply(String node, long diskId) {
+    void addReply(String node, long diskId, long pollNumber) {
         if (context.directory().findMember(node) != null) {
-            repliesByNode.put(node, describeNode(node, diskId));
+            repliesByNode.put(node, new NodeReply(describeNode(node, diskId), pollNumber));
+        }
+    }
+
+    boolean hasFrozenNodes(long groupId) {
+        return quorumsByGroupId.containsKey(groupId);
+    }
+
+    /** Returns the frozen nodes of {@code groupIds} for another member, to which this node's disk id is not implied. */
+    List<FrozenNodes> exportFrozenNodes(Collection<Long> groupIds) {
+        List<FrozenNodes.Builder> exported = encodeFrozenNodes(groupIds);
+        exported.stream()
+                .flatMap(frozen -> frozen.getNodesBuilderList().stream())
+                .filter(node -> node.getNode().equals(context.identity().name()) && node.getDiskId() == 0)
+                .forEach(node -> node.setDiskId(dataPlane.getDiskId()));
+        return exported.stream().map(FrozenNodes.Builder::build).toList();
+    }
+
+    /**
+     * The replies that confirm this replica with the adopted nodes would also confirm the member that froze them.
+     *
+     * @param pollNumber the poll that returned {@code nodes}
+     */
+    void adoptFrozenNodes(List<Long> groupIds, List<KnownNode> nodes, long pollNumber) {
+        List<Long> unfrozenIds =
+                groupIds.stream().filter(groupId -> !hasFrozenNodes(groupId)).toList();
+        if (!unfrozenIds.isEmpty()) {
+            Quorum quorum = new Quorum(nodes, pollNumber);
+            unfrozenIds.forEach(groupId -> quorumsByGroupId.put(groupId, quorum));
+            storeRecord();
         }
     }
 
     /** Returns the frozen nodes whose reply may still confirm a replica. */
     Set<String> listAwaitedNodes() {
         Set<String> nodes = new TreeSet<>();
-        frozenNodesByGroupId.values().stream()
+        quorumsByGroupId.values().stream()
                 .distinct()
-                .flatMap(List::stream)
-                .filter(node -> !hasRepliedWithDisk(node))
+                .flatMap(quorum -> quorum.nodes().stream().filter(node -> !hasRepliedWithDisk(quorum, node)))
                 .forEach(node -> nodes.add(node.getNode()));
         return nodes;
     }
 
     /** Returns the unconfirmed groups for which the replies suffice. */
     List<Long> listGroupsWithQuorum() {
-        Map<List<KnownNode>, Boolean> verdicts = new HashMap<>();
-        return frozenNodesByGroupId.entrySet().stream()
-                .filter(entry -> verdicts.computeIfAbsent(entry.getValue(), this::hasQuorum))
+        Map<Quorum, Boolean> verdicts = new HashMap<>();
+        return quorumsByGroupId.entrySet().stream()
+                .filter(entry -> verdicts.computeIfAbsent(entry.getValue(), this::isReached))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -111,47 +145,61 @@ final class ConfirmationQuorums {
      * A node with another disk has forgotten any forced recovery, so it does not count toward the majority. If it has the
      * old address, it does show that the old disk is not running behind a partition.
      */
-    private boolean hasQuorum(List<KnownNode> nodes) {
-        return 2 * nodes.stream().filter(this::hasRepliedWithDisk).count() > nodes.size()
-                || nodes.stream().allMatch(node -> hasRepliedWithDisk(node) || hasRepliedAtAddress(node));
+    private boolean isReached(Quorum quorum) {
+        List<KnownNode> nodes = quorum.nodes();
+        return 2 * nodes.stream().filter(node -> hasRepliedWithDisk(quorum, node)).count() > nodes.size()
+                || nodes.stream().allMatch(node -> hasRepliedWithDisk(quorum, node) || hasRepliedAtAddress(quorum, node));
     }
 
-    private boolean hasRepliedWithDisk(KnownNode expected) {
-        KnownNode reply = repliesByNode.get(expected.getNode());
+    private boolean hasRepliedWithDisk(Quorum quorum, KnownNode expected) {
+        KnownNode reply = findReply(quorum, expected);
         // Release 0.3.0 neither publishes nor reports an id.
         return reply != null
                 && (reply.getDiskId() == expected.getDiskId() || reply.getDiskId() == 0 || expected.getDiskId() == 0);
     }
 
-    private boolean hasRepliedAtAddress(KnownNode expected) {
-        KnownNode reply = repliesByNode.get(expected.getNode());
+    private boolean hasRepliedAtAddress(Quorum quorum, KnownNode expected) {
+        KnownNode reply = findReply(quorum, expected);
         return reply != null && reply.getAddress().equals(expected.getAddress());
+    }
+
+    private @Nullable KnownNode findReply(Quorum quorum, KnownNode expected) {
+        NodeReply reply = repliesByNode.get(expected.getNode());
+        return reply == null || reply.pollNumber() < quorum.firstPollNumber() ? null : reply.node();
     }
 
     void markConfirmed(Collection<Long> groupIds) {
         if (confirmedGroupIds.addAll(groupIds)) {
-            groupIds.forEach(frozenNodesByGroupId::remove);
+            groupIds.forEach(quorumsByGroupId::remove);
             storeRecord();
         }
     }
 
     /** The local replica has retired or been deleted. */
     void forgetGroup(long groupId) {
-        if (confirmedGroupIds.remove(groupId) || frozenNodesByGroupId.remove(groupId) != null) {
+        if (confirmedGroupIds.remove(groupId) || quorumsByGroupId.remove(groupId) != null) {
             storeRecord();
         }
     }
 
+    private List<FrozenNodes.Builder> encodeFrozenNodes(Collection<Long> groupIds) {
+        Map<List<KnownNode>, FrozenNodes.Builder> builders = new LinkedHashMap<>();
+        for (long groupId : groupIds) {
+            Quorum quorum = quorumsByGroupId.get(groupId);
+            if (quorum != null) {
+                builders.computeIfAbsent(quorum.nodes(), nodes -> FrozenNodes.newBuilder().addAllNodes(nodes))
+                        .addGroupIds(groupId);
+            }
+        }
+        return List.copyOf(builders.values());
+    }
+
     /** The WAL orders this record before any gossip entry or replica that is stored later. */
     private void storeRecord() {
-        Map<List<KnownNode>, FrozenNodes.Builder> builders = new LinkedHashMap<>();
-        frozenNodesByGroupId.forEach((groupId, nodes) -> builders.computeIfAbsent(
-                        nodes, _ -> FrozenNodes.newBuilder().addAllNodes(nodes))
-                .addGroupIds(groupId));
         ConfirmationRecord.Builder record = ConfirmationRecord.newBuilder()
                 .setFormatVersion(Formats.VERSION)
                 .addAllConfirmedGroupIds(confirmedGroupIds);
-        builders.values().forEach(record::addFrozenNodes);
-        localGroups.storeRecord(RECORD_KEY, record.build().toByteArray(), () -> {});
+        encodeFrozenNodes(quorumsByGroupId.keySet()).forEach(record::addFrozenNodes);
+        dataPlane.storeRecord(RECORD_KEY, record.build().toByteArray(), () -> {});
     }
 }

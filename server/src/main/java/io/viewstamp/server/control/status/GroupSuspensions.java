@@ -6,7 +6,9 @@ import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.rpc.ControlProto.ConfirmationRecord.FrozenNodes;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
+import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +56,7 @@ public final class GroupSuspensions {
     private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
     // The nodes with a call in progress, or with one that has just ended.
     private final Set<String> polledNodes = new HashSet<>();
+    private long pollCount;
     private boolean polling;
     private long overdueNanos;
     private long nextCatalogPollNanos;
@@ -89,6 +92,10 @@ public final class GroupSuspensions {
 
     public boolean isConfirmationOverdue(long groupId) {
         return unconfirmedGroupIds.contains(groupId) && context.scheduler().isExpired(overdueNanos);
+    }
+
+    public List<FrozenNodes> exportFrozenNodes(List<Long> groupIds) {
+        return quorums.exportFrozenNodes(groupIds);
     }
 
     /** A group that this process creates has no earlier history. */
@@ -203,29 +210,36 @@ public final class GroupSuspensions {
 
     private void pollNode(String node) {
         polledNodes.add(node);
-        List<Long> groupIds = List.copyOf(unconfirmedGroupIds);
+        long pollNumber = ++pollCount;
+        Survey.Builder request = Survey.newBuilder().addAllGroupIds(unconfirmedGroupIds);
+        unconfirmedGroupIds.stream()
+                .filter(groupId -> !quorums.hasFrozenNodes(groupId))
+                .forEach(request::addUnfrozenGroupIds);
         context.scheduler()
                 .consume(
-                        GossipExchange.pullState(
-                                context, List.of(node), Survey.newBuilder().addAllGroupIds(groupIds)),
+                        GossipExchange.pullState(context, List.of(node), request),
                         survey -> {
                             context.scheduler().schedule(REPEAT_DELAY_MILLIS, () -> polledNodes.remove(node));
-                            if (survey.hasReplied(node)) {
-                                quorums.addReply(
-                                        node,
-                                        Objects.requireNonNull(
-                                                        survey.getReplies().get(node))
-                                                .getDiskId());
+                            SurveyReply reply = survey.getReplies().get(node);
+                            if (reply != null) {
+                                quorums.addReply(node, reply.getDiskId(), pollNumber);
                                 confirmGroups(survey.getConfirmedGroupIds(node));
+                                for (FrozenNodes frozen : reply.getFrozenNodesList()) {
+                                    quorums.adoptFrozenNodes(
+                                            selectUnconfirmedGroups(frozen.getGroupIdsList()), frozen.getNodesList(), pollNumber);
+                                }
                                 confirmGroups(quorums.listGroupsWithQuorum());
                             }
                         },
                         _ -> polledNodes.remove(node));
     }
 
+    private List<Long> selectUnconfirmedGroups(List<Long> groupIds) {
+        return groupIds.stream().filter(unconfirmedGroupIds::contains).toList();
+    }
+
     private void confirmGroups(List<Long> groupIds) {
-        List<Long> confirmedIds =
-                groupIds.stream().filter(unconfirmedGroupIds::contains).toList();
+        List<Long> confirmedIds = selectUnconfirmedGroups(groupIds);
         confirmedIds.forEach(unconfirmedGroupIds::remove);
         quorums.markConfirmed(confirmedIds);
         confirmedIds.forEach(this::updateSuspension);

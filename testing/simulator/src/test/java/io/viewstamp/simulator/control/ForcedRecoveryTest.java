@@ -10,7 +10,6 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -210,7 +209,6 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("A group waits for confirm-restart if each member has lost its state since its last confirmation")
     void groupServesOnceAllNodesRunAlthoughEachMemberWasWipedWhileUnconfirmed() {
         ScriptedCluster cluster = startWithReplacedNodes(6);
         List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).start());
