@@ -10,7 +10,7 @@ the manual even recommended that. Conversely, [nodes that had been dead for mont
 
 1. At the first restart after its last confirmation, a replica durably freezes the known nodes with their [disk ids](disk-identity.md) (`ConfirmationQuorums`). Later joins, removals and restarts do not change them.
 2. A majority of them must reply with the same disks. Or else all of them must reply, each with its disk or at its address.
-3. A replica that was never confirmed, or has lost its state, has no such nodes. Only a confirmed member, the catalog or an operator confirms it.
+3. A replica that was never confirmed, or has lost its state, freezes no nodes. It [adopts](#no-member-has-frozen-nodes) those of an unconfirmed member.
 4. `confirm-restart` overrides the wait. It is bound to the processes that run when it begins.
 5. The catalog's primary removes a node that has been dead for 72 hours and is a member of no group, while a majority replies (`DeadNodeRemover`).
 
@@ -51,13 +51,22 @@ With three of six nodes the same two executions exist, and the answer is the oth
 
 In 30% of the simulator's seeds the removal timeout is at most 30 s. In 5%, a superseded disk starts on another host and must exit.
 
-## Open: no member has frozen nodes
+## No member has frozen nodes
 
-Rule 3 leaves a group without any way to a quorum if each member has lost its state since it was last confirmed. A namespace is then confirmed by the catalog, but the catalog only by `confirm-restart`.
-Seed 31400254 at 060e5351 appears to be this case: within 3 s, two members of the catalog were wiped and the third was rolled back. One of about 6,000 seeds has failed.
+At first, rule 3 gave such a replica no nodes at all. That left a group without any way to a quorum if each member had lost its state since it was last confirmed. A namespace was then confirmed by the catalog, but the catalog only by `confirm-restart`.
+Seed 31400254 at 060e5351 appears to be this case: within 3 s, two members of the catalog were wiped and the third was rolled back. One of about 6,000 seeds had failed.
 
-Letting such a replica accept replies from all nodes that it knows would end the wait. As it stands that is unsafe, because the side of a replaced group can remove the absent nodes, or give their names to
-empty ones. Two candidates are untested: a new replica adopts the frozen nodes of an unconfirmed member, and a replica with an old but intact disk keeps its own.
+| Option | Verdict |
+|---|---|
+| Such a replica accepts replies from all nodes that it knows | Unsafe: the side of a replaced group can remove the absent nodes, or give their names to empty ones. |
+| A replica with an old but intact disk keeps its own frozen nodes | Does nothing for wiped disks, and an old copy may know a much smaller cluster. |
+| **It adopts the frozen nodes of an unconfirmed member** | Chosen. The replies that confirm it would confirm that member too, which would then confirm it, so no new execution serves. |
+
+That argument needs two details. The adopter counts itself only with its real disk id, since it may be an empty node with a known name
+(`emptyNodeWithAKnownNameDoesNotCountItselfAsANewMemberOfAReplacedGroup`). And replies from before the adoption do not count, since a node that kept running
+may have collected them before the forced recovery (`nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).
+
+A replica asks for the nodes from its creation on, beside its recovery. The wait remains possible if every such poll is lost while each member in turn is wiped and recovers.
 
 ## Cost
 

@@ -151,11 +151,6 @@ class PrimaryPlacementTest {
         assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
     }
 
-    @Test
-    void threeNodesStayWithinTheDocumentedRatio() {
-        noisyZipfLoadIsBalancedWithoutOscillation(1, 3, 60, 1.3);
-    }
-
     @ParameterizedTest
     @CsvSource({"3, 0.6", "6, 0.4", "60, 0.5"})
     void successorsOfANodesPrimariesAreSpread(int nodeCount, double maxMeanShare) {

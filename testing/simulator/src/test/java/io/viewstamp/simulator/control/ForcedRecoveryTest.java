@@ -9,6 +9,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -224,6 +225,26 @@ class ForcedRecoveryTest {
     }
 
     @Test
+    void groupServesOnceAllNodesRunAlthoughEachMemberWasRolledBackOrWipedWhileUnconfirmed() {
+        ScriptedCluster cluster = startWithReplacedNodes(6);
+        SimulatedDisk.Backup copy = cluster.getNode("n1").disk.createBackup();
+        List<String> members = List.of("n1", "n2", "n3");
+        members.forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(10_000);
+        cluster.getNode("n1").restartFrom(copy);
+        for (String node : List.of("n2", "n3")) {
+            cluster.runForMillis(10_000);
+            cluster.getNode(node).restartEmpty();
+        }
+        cluster.runForMillis(10_000);
+        members.forEach(node -> cluster.getNode(node).kill());
+
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).start());
+
+        cluster.waitUntilHealthy("default");
+    }
+
+    @Test
     void restartedMembersServeOnceEveryNodeRepliesAlthoughHalfAreEmpty() {
         ScriptedCluster cluster = startWithReplacedNodes(6);
         List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).start());
@@ -395,6 +416,25 @@ class ForcedRecoveryTest {
         cluster.getNode("n8").kill();
         cluster.getNode("n8").start();
 
+        assertReplacedGroupRefusesWrites(cluster, groupId);
+    }
+
+    @Test
+    void emptyNodeWithAKnownNameDoesNotCountItselfAsANewMemberOfAReplacedGroup() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
+        long groupId = restartReplacedHalfBehindPartition(cluster);
+        cluster.partition("n1", "n2", "n3", "n6");
+        cluster.addNode("n6", List.of("n1"));
+        cluster.runForMillis(10_000);
+
+        cluster.await(cluster.sendAdmin("n1", Requests.move("default", "n2", "n3", "n6")));
+
+        assertReplacedGroupRefusesWrites(cluster, groupId);
+        assertThat(cluster.getStatus("n1", "default").getMembersList())
+                .extracting(MemberStatus::getNode)
+                .contains("n6");
+        cluster.getNode("n6").kill();
+        cluster.getNode("n6").start();
         assertReplacedGroupRefusesWrites(cluster, groupId);
     }
 

@@ -62,14 +62,14 @@ class DetectionTest extends ScriptedFailureTest {
     void isolatedPauseOfABusyPrimaryCostsOneViewChange() {
         startCluster();
         writeFor(2_000);
-        int initialCount = countViewChanges();
+        long initialView = cluster.getStatus(primary, ScriptedClient.NAMESPACE).getView();
 
         cluster.getNode(primary).pause(200);
         writeFor(1_000);
         int countAfterPause = countViewChanges();
         writeFor(5_000);
 
-        assertThat(countAfterPause).isGreaterThan(initialCount);
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getView()).isEqualTo(initialView + 1);
         assertThat(countViewChanges()).isEqualTo(countAfterPause);
     }
 

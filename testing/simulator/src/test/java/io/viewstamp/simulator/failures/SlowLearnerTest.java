@@ -51,9 +51,8 @@ class SlowLearnerTest extends ScriptedFailureTest {
     /** Writes up to 1 MB a second. */
     private void writeFor(int durationSeconds) {
         for (long endMillis = cluster.getNowMillis() + 1_000L * durationSeconds; cluster.getNowMillis() < endMillis; ) {
-            client.await(client.startCalls(
-                            10, 10, index -> client.client.getNamespace(NAME).putAsync("key" + index, VALUE))
-                    .getLast());
+            client.startCalls(10, 10, index -> client.client.getNamespace(NAME).putAsync("key" + index, VALUE))
+                    .forEach(client::await);
         }
     }
 
