@@ -16,7 +16,7 @@ preliminary client connection to removed nodes. All three are deleted.
 ## Rules
 
 1. Each data directory has a random id (`DiskId`). A directory of an earlier release gets one when it is first opened.
-2. The runtime directory records the id and the path. A directory with another id, or none, is refused while that path still holds the id.
+2. The runtime directory records the id and the path. A directory with another id, or none, is refused while that path still holds the id. So is an [old copy](../bugs/old-copy-at-another-path.md). The id is recorded only [once the directory holds a replica](../bugs/start-without-volumes.md).
 3. Each node gossips its id, its address and a hash of its seeds (`NodeDisks`). A disk that finds another under its name records that one as superseded.
 4. Handshakes refuse a superseded disk at any address but its successor's. Its process exits, and keeps its data.
 5. An empty node accepts a connection from an initialized cluster only if that carries the hash of its own seeds.
@@ -51,6 +51,9 @@ An empty node with the name, the address *and* the seeds of a member has exactly
 says so, and is refused. One that has missed it cannot. The guarantees state this as the assumption "Distinct clusters".
 
 A directory that was replaced while it ran 0.3.0 has no recorded id. Its first start with this release draws one, which looks like a successor's.
+
+The default runtime directory is named after the data directory, so rule 2 protects only nodes with `--runtime-directory`, as the systemd unit and the Kubernetes manifest have. Naming the default after the node
+and its address would refuse every second `viewstamp dev` in another directory.
 
 ## Cost
 

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 class WrongDataDirectoryTest implements StorageListener {
@@ -43,7 +45,11 @@ class WrongDataDirectoryTest implements StorageListener {
     @BeforeEach
     void createGroup() throws IOException {
         watermarkStore = MappedWatermarkStore.open(runtimeDirectory, "n1");
-        try (Storage storage = openStorage(dataDirectory).storage()) {
+        storeGroup(dataDirectory);
+    }
+
+    private void storeGroup(Path directory) throws IOException {
+        try (Storage storage = openStorage(directory).storage()) {
             storage.openGroup(1, tasks::add).rewrite(new byte[1], 0, List.of(), 0);
             while (!tasks.isEmpty()) {
                 tasks.remove().run();
@@ -81,7 +87,7 @@ class WrongDataDirectoryTest implements StorageListener {
             throws IOException {
         Path earlier = Files.move(dataDirectory, parent.resolve("earlier"));
         dataDirectory = replacement;
-        readDiskId(replacement);
+        storeGroup(replacement);
 
         assertRefusal(earlier);
     }
@@ -89,13 +95,41 @@ class WrongDataDirectoryTest implements StorageListener {
     @Test
     void copyAtAnotherPathKeepsTheIdAndIsCurrent(@TempDir Path copy) throws IOException {
         long expectedId = readDiskId(dataDirectory);
-        for (String name : new LocalDataDirectory(dataDirectory).listFiles()) {
-            Files.copy(dataDirectory.resolve(name), copy.resolve(name));
-        }
+        copyFiles(copy);
         dataDirectory = copy;
 
         assertGroupIsCurrent();
         assertThat(readDiskId(copy)).isEqualTo(expectedId);
+    }
+
+    @Test
+    void oldCopyIsRefusedWhileItsOriginalExists(@TempDir Path copy, @TempDir Path parent) throws IOException {
+        copyFiles(copy);
+        assertGroupIsCurrent();
+
+        assertRefusal(copy);
+
+        assertGroupIsCurrent();
+        Files.move(dataDirectory, parent.resolve("discarded"));
+        dataDirectory = copy;
+        assertCondition(Condition.STALE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, UNVERIFIED", "true, STALE"})
+    void runWithoutTheVolumeMakesItOldOnlyIfItStoresAReplica(
+            boolean storesReplica, Condition expectedCondition, @TempDir Path parent) throws IOException {
+        Path volume = Files.move(dataDirectory, parent.resolve("volume"));
+        readDiskId(dataDirectory);
+        readDiskId(dataDirectory);
+        if (storesReplica) {
+            storeGroup(dataDirectory);
+        }
+
+        Files.move(dataDirectory, parent.resolve("mount-point"));
+        Files.move(volume, dataDirectory);
+
+        assertCondition(expectedCondition);
     }
 
     @Test
@@ -128,10 +162,20 @@ class WrongDataDirectoryTest implements StorageListener {
         }
     }
 
+    private void copyFiles(Path copy) throws IOException {
+        for (String name : new LocalDataDirectory(dataDirectory).listFiles()) {
+            Files.copy(dataDirectory.resolve(name), copy.resolve(name));
+        }
+    }
+
     private void assertGroupIsCurrent() throws IOException {
+        assertCondition(Condition.CURRENT);
+    }
+
+    private void assertCondition(Condition expectedCondition) throws IOException {
         Storage.Opened opened = openStorage(dataDirectory);
         opened.storage().close();
-        assertThat(opened.groups()).extracting(StoredGroup::condition).containsExactly(Condition.CURRENT);
+        assertThat(opened.groups()).extracting(StoredGroup::condition).containsExactly(expectedCondition);
     }
 
     private Storage.Opened openStorage(Path directory) throws IOException {

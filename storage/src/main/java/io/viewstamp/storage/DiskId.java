@@ -25,14 +25,43 @@ public final class DiskId {
     /**
      * Refuses {@code directory} while the directory that the watermark describes is still at its path. A run in {@code
      * directory} would replace that watermark, and so mark the other directory as an old copy.
+     *
+     * <p>Deletes the watermark of a directory without replicas, such as the mount point of a missing volume. That run has
+     * acknowledged nothing, so it does not make any other directory old.
      */
     static void checkPreviousDirectory(DataDirectory directory, WatermarkStore store) throws IOException {
         DiskLocation previous = store.readDiskLocation();
-        if (previous != null && previous.diskId() != readId(directory) && isPresent(directory, previous)) {
+        if (previous == null) {
+            return;
+        }
+        if (previous.diskId() == ABSENT) {
+            store.delete();
+        } else if (previous.diskId() != readId(directory)) {
+            refuseIfPresent(directory, previous);
+        }
+    }
+
+    /** Refuses an old copy, which has the id of its original, while the original is still at another path. */
+    static void checkOriginalOfOldCopy(DataDirectory copy, WatermarkStore store) throws IOException {
+        DiskLocation previous = store.readDiskLocation();
+        if (previous != null && !previous.path().equals(copy.getPath())) {
+            refuseIfPresent(copy, previous);
+        }
+    }
+
+    private static void refuseIfPresent(DataDirectory directory, DiskLocation previous) throws StorageRefusedException {
+        if (isPresent(directory, previous)) {
             throw new StorageRefusedException(directory + " is not the one that this node used last: "
                     + previous.path() + " still holds disk_id=" + formatId(previous.diskId())
                     + "; start with that path, or rename or delete it to continue without its data");
         }
+    }
+
+    /** Records the directory that the watermark describes. Its id is withheld until it holds a replica. */
+    static void storeLocation(StorageEnvironment environment, long diskId, boolean hasReplicas) throws IOException {
+        environment
+                .watermarkStore()
+                .storeDiskLocation(new DiskLocation(hasReplicas ? diskId : ABSENT, environment.directory().getPath()));
     }
 
     /** A disk that fails, or is no longer mounted, must not keep the node from starting on its replacement. */
@@ -52,7 +81,6 @@ public final class DiskId {
             diskId = environment.random().nextLong() | 1;
             writeId(directory, diskId);
         }
-        environment.watermarkStore().storeDiskLocation(new DiskLocation(diskId, directory.getPath()));
         return diskId;
     }
 

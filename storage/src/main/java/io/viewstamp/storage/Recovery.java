@@ -35,6 +35,7 @@ final class Recovery {
     private final Set<String> usedSegments = new TreeSet<>();
     private final CheckpointReferences checkpointReferences = new CheckpointReferences();
     private long nextRunNumber;
+    private boolean stale;
 
     /** The end of the previous run, if all its frames are intact. */
     private @Nullable Watermark endPosition;
@@ -101,6 +102,7 @@ final class Recovery {
             }
         } else if (verdict == Condition.STALE) {
             LOG.error("{} is older than {}, which this node has already synced", directory, watermark);
+            stale = true;
         }
         for (ReplayedGroup group : replayedGroups.values()) {
             boolean wasCurrent = group.isCurrent();
@@ -280,6 +282,11 @@ final class Recovery {
 
     Storage.@Nullable UnverifiedRun findUnverifiedRun() {
         return endPosition == null ? null : new Storage.UnverifiedRun(endPosition, previouslyCurrentGroupIds);
+    }
+
+    /** Returns true if the watermark proves that the directory is an old copy. */
+    boolean isStale() {
+        return stale;
     }
 
     long getNextRunNumber() {

@@ -108,6 +108,9 @@ public final class Storage implements Closeable {
             directory.trackLockFile();
             DiskId.checkPreviousDirectory(environment.directory(), environment.watermarkStore());
             Recovery recovery = Recovery.recoverDirectory(options, environment, confirmedPosition);
+            if (recovery.isStale()) {
+                DiskId.checkOriginalOfOldCopy(environment.directory(), environment.watermarkStore());
+            }
             // After the recovery, which frees space on a full disk.
             long diskId = DiskId.readOrCreateId(environment.directory(), environment);
             for (CheckpointFile file : recovery.getCheckpoints().values()) {
@@ -115,7 +118,7 @@ public final class Storage implements Closeable {
             }
             TaskRunner tasks = new TaskRunner(environment, listener);
             WriteAheadLog log = new WriteAheadLog(
-                    options, environment.withDirectory(directory), listener, tasks, recovery.getNextRunNumber());
+                    options, environment.withDirectory(directory), listener, tasks, recovery.getNextRunNumber(), diskId);
             try {
                 log.startRun(recovery.createRecords());
                 recovery.deleteObsoleteFiles();

@@ -95,7 +95,7 @@ public interface WatermarkStore {
     /** Lets another process use the store. */
     default void close() throws IOException {}
 
-    /** The {@link DiskId} and the absolute path of a data directory. */
+    /** The {@link DiskId} of a data directory, or 0 while its run has stored no replica, and its absolute path. */
     record DiskLocation(long diskId, String path) {}
 
     /**

@@ -22,6 +22,7 @@ final class WriteAheadLog implements Closeable {
     private final TaskRunner tasks;
     private final long runNumber;
     private final long runId;
+    private final long diskId;
     private final SegmentPool pool;
 
     // Written under queueLock.
@@ -40,6 +41,7 @@ final class WriteAheadLog implements Closeable {
     private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
     private boolean started;
+    private boolean hasReplicas;
     private long encodedWriteSequence;
     private long durableWriteSequence;
 
@@ -51,7 +53,9 @@ final class WriteAheadLog implements Closeable {
             StorageEnvironment environment,
             StorageListener listener,
             TaskRunner tasks,
-            long runNumber) {
+            long runNumber,
+            long diskId) {
+        this.diskId = diskId;
         this.options = options;
         this.environment = environment;
         this.listener = listener;
@@ -67,6 +71,8 @@ final class WriteAheadLog implements Closeable {
 
     /** Writes the initial records on the calling thread, and then replaces the previous run atomically. */
     void startRun(List<WalRecord> records) throws IOException {
+        hasReplicas = records.stream().anyMatch(WalRecord.Rewrite.class::isInstance);
+        DiskId.storeLocation(environment, diskId, hasReplicas);
         // The estimate of a rewrite is below its encoded size.
         long minSizeBytes = records.stream()
                 .filter(WalRecord.Rewrite.class::isInstance)
@@ -178,6 +184,10 @@ final class WriteAheadLog implements Closeable {
     }
 
     private void writeRecord(WalRecord record, long sizeBytes) throws IOException {
+        if (!hasReplicas && !(record instanceof WalRecord.NodeRecord)) {
+            DiskId.storeLocation(environment, diskId, true);
+            hasReplicas = true;
+        }
         writer.beginRecord();
         liveRecords.addRecord(record, sizeBytes, writer.getSegmentIndex());
         RecordCodec.encode(record, writer);

@@ -289,6 +289,10 @@ class LocalStorageTest implements StorageListener {
             runTasks();
             assertThat(storage.writeShutdownRecord(WITNESSES)).isTrue();
         }
+        // An old copy is refused while its original exists.
+        for (Path file : listFiles(dataPath, "")) {
+            Files.delete(file);
+        }
         dataPath = copyPath;
         assertThat(readOnlyGroup(false).condition()).isEqualTo(Condition.STALE);
     }
