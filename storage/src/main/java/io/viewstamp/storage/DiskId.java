@@ -61,7 +61,8 @@ public final class DiskId {
     static void storeLocation(StorageEnvironment environment, long diskId, boolean hasReplicas) throws IOException {
         environment
                 .watermarkStore()
-                .storeDiskLocation(new DiskLocation(hasReplicas ? diskId : ABSENT, environment.directory().getPath()));
+                .storeDiskLocation(new DiskLocation(
+                        hasReplicas ? diskId : ABSENT, environment.directory().getPath()));
     }
 
     /** A disk that fails, or is no longer mounted, must not keep the node from starting on its replacement. */

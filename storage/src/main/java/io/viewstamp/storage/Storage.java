@@ -118,7 +118,12 @@ public final class Storage implements Closeable {
             }
             TaskRunner tasks = new TaskRunner(environment, listener);
             WriteAheadLog log = new WriteAheadLog(
-                    options, environment.withDirectory(directory), listener, tasks, recovery.getNextRunNumber(), diskId);
+                    options,
+                    environment.withDirectory(directory),
+                    listener,
+                    tasks,
+                    recovery.getNextRunNumber(),
+                    diskId);
             try {
                 log.startRun(recovery.createRecords());
                 recovery.deleteObsoleteFiles();

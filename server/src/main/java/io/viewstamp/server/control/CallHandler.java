@@ -83,8 +83,8 @@ final class CallHandler {
                                 call.getSurvey().getGroupIdsCount() == 0
                                         ? setAsideReplicas.listReplicas()
                                         : completedFuture(List.<SetAsideReplica>of()),
-                                (survey, setAside) ->
-                                        reply.setSurvey(addControlState(call.getSurvey(), survey).addAllSetAsideReplicas(setAside)));
+                                (survey, setAside) -> reply.setSurvey(addControlState(call.getSurvey(), survey)
+                                        .addAllSetAsideReplicas(setAside)));
             case LIST_UNCOMMITTED_CHANGES ->
                 exporter.listUncommittedChanges(call.getListUncommittedChanges())
                         .thenApply(reply::setUncommittedChanges);
@@ -147,8 +147,10 @@ final class CallHandler {
     }
 
     private SurveyReply.Builder addControlState(Survey request, SurveyReply survey) {
-        SurveyReply.Builder reply =
-                survey.toBuilder().setDiskId(dataPlane.getDiskId()).addAllAwaitedNodes(catalogHost.getAwaitedNodes()).addAllFrozenNodes(suspensions.exportFrozenNodes(request.getUnfrozenGroupIdsList()));
+        SurveyReply.Builder reply = survey.toBuilder()
+                .setDiskId(dataPlane.getDiskId())
+                .addAllAwaitedNodes(catalogHost.getAwaitedNodes())
+                .addAllFrozenNodes(suspensions.exportFrozenNodes(request.getUnfrozenGroupIdsList()));
         reply.getReplicasBuilderList()
                 .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId()))
                         .setConfirmationOverdue(suspensions.isConfirmationOverdue(replica.getGroupId())));

@@ -147,8 +147,13 @@ final class ConfirmationQuorums {
      */
     private boolean isReached(Quorum quorum) {
         List<KnownNode> nodes = quorum.nodes();
-        return 2 * nodes.stream().filter(node -> hasRepliedWithDisk(quorum, node)).count() > nodes.size()
-                || nodes.stream().allMatch(node -> hasRepliedWithDisk(quorum, node) || hasRepliedAtAddress(quorum, node));
+        return 2
+                                * nodes.stream()
+                                        .filter(node -> hasRepliedWithDisk(quorum, node))
+                                        .count()
+                        > nodes.size()
+                || nodes.stream()
+                        .allMatch(node -> hasRepliedWithDisk(quorum, node) || hasRepliedAtAddress(quorum, node));
     }
 
     private boolean hasRepliedWithDisk(Quorum quorum, KnownNode expected) {
@@ -187,7 +192,9 @@ final class ConfirmationQuorums {
         for (long groupId : groupIds) {
             Quorum quorum = quorumsByGroupId.get(groupId);
             if (quorum != null) {
-                builders.computeIfAbsent(quorum.nodes(), nodes -> FrozenNodes.newBuilder().addAllNodes(nodes))
+                builders.computeIfAbsent(
+                                quorum.nodes(),
+                                nodes -> FrozenNodes.newBuilder().addAllNodes(nodes))
                         .addGroupIds(groupId);
             }
         }

@@ -226,7 +226,9 @@ public final class GroupSuspensions {
                                 confirmGroups(survey.getConfirmedGroupIds(node));
                                 for (FrozenNodes frozen : reply.getFrozenNodesList()) {
                                     quorums.adoptFrozenNodes(
-                                            selectUnconfirmedGroups(frozen.getGroupIdsList()), frozen.getNodesList(), pollNumber);
+                                            selectUnconfirmedGroups(frozen.getGroupIdsList()),
+                                            frozen.getNodesList(),
+                                            pollNumber);
                                 }
                                 confirmGroups(quorums.listGroupsWithQuorum());
                             }

@@ -69,7 +69,8 @@ class DetectionTest extends ScriptedFailureTest {
         int countAfterPause = countViewChanges();
         writeFor(5_000);
 
-        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getView()).isEqualTo(initialView + 1);
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getView())
+                .isEqualTo(initialView + 1);
         assertThat(countViewChanges()).isEqualTo(countAfterPause);
     }
 
