@@ -4,8 +4,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** An amount of one resource that all listeners of a node share, such as bytes of buffers or connections. Thread-safe. */
 public final class ResourceBudget {
-    private static final String REFUSAL_TEXT = " has exhausted its budget of ";
-
     private final String resource;
     private final String nodeName;
 
@@ -70,12 +68,15 @@ public final class ResourceBudget {
         return describeRefusal(resource, nodeName, getUsed(), limit);
     }
 
-    /** Returns true if {@code message} contains the refusal of a budget. */
-    public static boolean isRefusal(String message) {
-        return message.contains(REFUSAL_TEXT);
+    public Failure createRefusal() {
+        return Failure.newBuilder()
+                .setCode(FailureCode.OVERLOADED)
+                .setReason(FailureReason.BUDGET_EXHAUSTED)
+                .setMessage(describeRefusal())
+                .build();
     }
 
     public static String describeRefusal(String resource, String nodeName, long used, long limit) {
-        return "node " + nodeName + REFUSAL_TEXT + resource + ": used=" + used + ", limit=" + limit;
+        return "node " + nodeName + " has exhausted its budget of " + resource + ": used=" + used + ", limit=" + limit;
     }
 }

@@ -32,8 +32,12 @@ public final class RequestException extends RuntimeException {
     }
 
     public static RequestException newOverloaded(String message) {
+        return newOverloaded(FailureReason.FAILURE_REASON_UNSPECIFIED, message);
+    }
+
+    public static RequestException newOverloaded(FailureReason reason, String message) {
         return new RequestException(Failure.newBuilder()
-                .setCode(FailureCode.OVERLOADED)
+                .setCode(FailureCode.OVERLOADED).setReason(reason)
                 .setMessage(message)
                 .setRetryDelayMillis(OVERLOAD_RETRY_DELAY_MILLIS)
                 .build());

@@ -62,8 +62,8 @@ public final class BufferBudget {
         return budget.getLimit() / GUARANTEED_SHARE_DIVISOR;
     }
 
-    public String describeRefusal() {
-        return budget.describeRefusal();
+    public ViewstampException createRefusal() {
+        return ViewstampException.from(budget.createRefusal());
     }
 
     public long getRefusalCount() {
@@ -112,7 +112,7 @@ public final class BufferBudget {
         /** Throws a {@link ViewstampException} with the code OVERLOADED if the budget has no room. */
         public void resizeOrThrow(long newSizeBytes) {
             if (!tryResize(newSizeBytes)) {
-                throw ViewstampException.of(FailureCode.OVERLOADED, describeRefusal());
+                throw createRefusal();
             }
         }
 

@@ -76,7 +76,7 @@ public final class ClientConnection extends ChannelDuplexHandler {
     /** Throws if calls that cost their client only a header would take the buffers that others need. */
     void checkEmptyCallCount() {
         if (emptyCalls.size() >= MAX_EMPTY_CALL_COUNT && loopConnections.budget.isNearlyExhausted()) {
-            throw ViewstampException.of(FailureCode.OVERLOADED, loopConnections.budget.describeRefusal());
+            throw loopConnections.budget.createRefusal();
         }
     }
 

@@ -104,10 +104,7 @@ public final class EtcdErrors {
 
     static Status toStatus(Failure failure) {
         String message = failure.getMessage();
-        // Clients match etcd's descriptions of these two codes, so only the trailer names the budget.
-        if (failure.getCode() != FailureCode.OUTCOME_UNKNOWN
-                && failure.getCode() != FailureCode.QUOTA_EXCEEDED
-                && ResourceBudget.isRefusal(message)) {
+        if (failure.getReason() == FailureReason.BUDGET_EXHAUSTED) {
             return Status.RESOURCE_EXHAUSTED.withDescription(message);
         }
         if (Keyspace.isGrantDelay(failure)) {

@@ -1,5 +1,6 @@
 package io.viewstamp.etcd.watch;
 
+import io.viewstamp.protocol.FailureReason;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.InvalidArgumentException;
@@ -202,7 +203,7 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
     }
 
     private static boolean isShortage(Failure failure) {
-        return failure.getCode() == FailureCode.LIMIT_EXCEEDED || ResourceBudget.isRefusal(failure.getMessage());
+        return failure.getCode() == FailureCode.LIMIT_EXCEEDED || failure.getReason() == FailureReason.BUDGET_EXHAUSTED;
     }
 
     /**

@@ -27,6 +27,13 @@ public final class Failures {
         return Response.newBuilder().setId(requestId).setFailure(failure).build();
     }
 
+    public static Response createOverloaded(long requestId, Failure refusal) {
+        return Response.newBuilder()
+                .setId(requestId)
+                .setFailure(refusal.toBuilder().setRetryDelayMillis(OVERLOAD_RETRY_DELAY_MILLIS))
+                .build();
+    }
+
     public static Response createOverloaded(long requestId, String message) {
         return createFailure(requestId, FailureCode.OVERLOADED, message);
     }

@@ -133,7 +133,7 @@ public final class ClientConnection implements ChannelListener {
             onRequest(request, length, shape.estimateParsedBytes());
         } else {
             send(Failures.createOverloaded(
-                    request.id(), context.budget().getBuffers().describeRefusal()));
+                    request.id(), context.budget().getBuffers().createRefusal()));
         }
     }
 
@@ -198,7 +198,7 @@ public final class ClientConnection implements ChannelListener {
         long requestId = readRequestId(CodedInputStream.newInstance(prefix), message);
         send(
                 refused
-                        ? Failures.createOverloaded(requestId, message)
+                        ? Failures.createOverloaded(requestId, context.budget().getBuffers().createRefusal())
                         : Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, message));
     }
 

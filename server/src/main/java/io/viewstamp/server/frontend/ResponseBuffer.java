@@ -1,5 +1,7 @@
 package io.viewstamp.server.frontend;
 
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.api.NodeObserver;
@@ -77,7 +79,7 @@ final class ResponseBuffer {
         }
         long heapBytes = response.getSerializedSize() + MESSAGE_OVERHEAD_BYTES * (1L + response.countElements());
         // A read has changed nothing, so its result can be withdrawn.
-        String refusal = response.isRead() ? findRefusal(heapBytes, writable) : null;
+        Failure refusal = response.isRead() ? findRefusal(heapBytes, writable) : null;
         if (refusal != null) {
             send(ClientResponse.fromMessage(Failures.createOverloaded(response.getId(), refusal)));
             return;
@@ -90,15 +92,15 @@ final class ResponseBuffer {
         schedulePoll();
     }
 
-    private @Nullable String findRefusal(long heapBytes, boolean writable) {
+    private @Nullable Failure findRefusal(long heapBytes, boolean writable) {
         if (isBacklogFull()) {
-            return "the client does not read its responses fast enough";
+            return Failure.newBuilder().setCode(FailureCode.OVERLOADED).setMessage("the client does not read its responses fast enough").build();
         } else if (heapBytes < UNCHARGED_BYTES) {
             return null;
         } else if (writable) {
-            return sendBudget.describeRefusal();
+            return sendBudget.createRefusal();
         }
-        return heapBudget.getUsed() + heapBytes > heapBudget.getLimit() ? heapBudget.describeRefusal() : null;
+        return heapBudget.getUsed() + heapBytes > heapBudget.getLimit() ? heapBudget.createRefusal() : null;
     }
 
     private void addBacklogBytes(long bytes) {

@@ -39,7 +39,7 @@ final class ForwardingMember extends RequestSource {
         if (request.hasRenewSessions()) {
             buffers.acquire(requestBytes);
         } else if (!buffers.tryAcquire(requestBytes)) {
-            send(Failures.createOverloaded(request.getId(), buffers.describeRefusal()));
+            send(Failures.createOverloaded(request.getId(), buffers.createRefusal()));
             return false;
         }
         bytesByRequestId.addTo(request.getId(), requestBytes);

@@ -93,10 +93,7 @@ final class InboundHandshake implements ChannelListener {
             logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
         } else if (!hello.hasPeer() && !tryAdmitClient()) {
-            refuse(
-                    reply,
-                    FailureCode.OVERLOADED,
-                    transport.getSettings().clientConnections().getTotal().describeRefusal());
+            refuse(reply, transport.getSettings().clientConnections().getTotal().createRefusal());
         } else if (!hello.hasPeer()) {
             channel.send(reply);
             channel.setListener(transport
@@ -187,9 +184,11 @@ final class InboundHandshake implements ChannelListener {
     }
 
     private void refuse(HelloReply reply, FailureCode code, String message) {
-        channel.send(reply.toBuilder()
-                .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
-                .build());
+        refuse(reply, Failure.newBuilder().setCode(code).setMessage(message).build());
+    }
+
+    private void refuse(HelloReply reply, Failure failure) {
+        channel.send(reply.toBuilder().setFailure(failure).build());
         channel.close();
     }
 

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.watch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
@@ -81,7 +82,7 @@ public final class StreamTable {
             checkResumptionTimeout(shortage);
         }
         if (shortage != null) {
-            throw RequestException.newOverloaded(shortage);
+            throw RequestException.newOverloaded(FailureReason.BUDGET_EXHAUSTED, shortage);
         }
         ResponseStream stream = switch (request.getBodyCase()) {
             case WATCH -> watches.createWatch(request, caller);

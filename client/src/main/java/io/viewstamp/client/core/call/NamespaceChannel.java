@@ -67,7 +67,7 @@ public final class NamespaceChannel {
         this.name = name;
         this.selector = new MemberSelector(runtime, core.getConnections());
         this.routes = new RouteTracker(runtime, core.getAnyNodeCalls(), name, selector, new RouteListener());
-        this.outageDetector = new OutageDetector(runtime, name, routes::describeProblem);
+        this.outageDetector = new OutageDetector(runtime, name, () -> routes.getProblem().getMessage());
         this.calls = new PendingCalls(core, routes::getGroupId);
     }
 
@@ -156,9 +156,7 @@ public final class NamespaceChannel {
         if (!expiredCalls.isEmpty()) {
             calls.failCalls(
                     expiredCalls,
-                    Failures.create(
-                            FailureCode.UNAVAILABLE,
-                            "timeout elapsed for namespace '" + name + "': " + routes.describeProblem()));
+                    Failures.createTimeout("timeout elapsed for namespace '" + name + "'", routes.getProblem()));
         }
         if (calls.hasQueuedCalls()) {
             outageDetector.onTimer(nowNanos);
@@ -427,7 +425,7 @@ public final class NamespaceChannel {
         switch (failure.getCode()) {
             case NOT_PRIMARY, UNAVAILABLE, OUTCOME_UNKNOWN -> {
                 calls.scheduleRetry(call);
-                routes.setLastErrorMessage(failure.getMessage());
+                routes.setLastError(failure);
                 // A view change since the attempt explains the refusal, and the member may serve again.
                 if (attempt.viewCount == routes.getViewCount()) {
                     attempt.member.recordRefusal(runtime, failure, nowNanos);
@@ -439,7 +437,7 @@ public final class NamespaceChannel {
                 // No predecessor explains OUT_OF_ORDER for the first pending write, which must not retry in a loop.
                 if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
                     queue.recordOverload(runtime, failure, nowNanos);
-                    routes.setLastErrorMessage(failure.getMessage());
+                    routes.setLastError(failure);
                 }
                 calls.scheduleRetry(call);
             }

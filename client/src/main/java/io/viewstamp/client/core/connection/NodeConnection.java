@@ -522,7 +522,7 @@ public final class NodeConnection {
 
     private void completeHandshake(HelloReply reply, long nowNanos) {
         if (reply.hasFailure()) {
-            fail(reply.getFailure().getCode(), reply.getFailure().getMessage());
+            fail(reply.getFailure());
         } else if (reply.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
             fail(
                     FailureCode.HANDSHAKE_MISMATCH,
@@ -556,14 +556,17 @@ public final class NodeConnection {
     }
 
     private void fail(FailureCode code, String reason) {
+        fail(Failures.create(code, reason));
+    }
 
+    private void fail(Failure failure) {
         runtime.getMonitor().incrementCount(ClientCounter.CONNECTION_FAILURES);
-        LOG.debug("connection to {} failed: {}", address, reason);
+        LOG.debug("connection to {} failed: {}", address, failure.getMessage());
 
         // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.
         suspected |= retained || !ready || requests.size() > 0;
         disconnect();
-        lastFailure = Failures.create(code, "node " + address + ": " + reason);
+        lastFailure = failure.toBuilder().setMessage("node " + address + ": " + failure.getMessage()).build();
         reconnectNanos =
                 runtime.getNowNanos() + RECONNECT_DELAY_NANOS.getJitteredDelay(failureCount++, runtime.getRandom());
         pool.getListener().onConnectionChanged(this);

@@ -48,8 +48,8 @@ abstract class AnyNodeCall {
     private long nextAttemptNanos;
     private boolean outcomeUnknown;
     private boolean finished;
-    private @Nullable String lastErrorMessage;
-    private @Nullable String lastRefusalMessage;
+    private @Nullable Failure lastError;
+    private @Nullable Failure lastRefusal;
 
     AnyNodeCall(AnyNodeCalls calls, long deadlineNanos, boolean connectedFirst, Completion completion) {
         this.calls = calls;
@@ -97,8 +97,12 @@ abstract class AnyNodeCall {
 
     /** Continues with the next node after {@code delayNanos}, and backs off each time that all have been tried. */
     final void retry(String problem, long delayNanos, long nowNanos) {
+        retry(Failures.create(FailureCode.UNAVAILABLE, problem), delayNanos, nowNanos);
+    }
+
+    private void retry(Failure problem, long delayNanos, long nowNanos) {
         endAttempt();
-        lastErrorMessage = problem;
+        lastError = problem;
         nextAttemptNanos = nowNanos + delayNanos;
         if (attemptCount % addresses.size() == 0) {
             nextAttemptNanos +=
@@ -114,11 +118,11 @@ abstract class AnyNodeCall {
         }
     }
 
-    final String describeProblem() {
-        if (lastErrorMessage != null) {
-            return lastErrorMessage;
+    final Failure getProblem() {
+        if (lastError != null) {
+            return lastError;
         }
-        return "no response from " + (connection == null ? "any node" : "node " + connection.getAddress());
+        return Failures.create(FailureCode.UNAVAILABLE, "no response from " + (connection == null ? "any node" : "node " + connection.getAddress()));
     }
 
     final void onTimer(long nowNanos) {
@@ -130,12 +134,12 @@ abstract class AnyNodeCall {
             return;
         }
         if (nowNanos >= deadlineNanos) {
-            String problem = describeProblem();
+            Failure problem = getProblem();
             // The last attempt may have gone to a dead endpoint, which says nothing about the cause.
-            if (lastRefusalMessage != null && !lastRefusalMessage.equals(problem)) {
-                problem = lastRefusalMessage + "; last attempt: " + problem;
+            if (lastRefusal != null && !lastRefusal.getMessage().equals(problem.getMessage())) {
+                problem = lastRefusal.toBuilder().setMessage(lastRefusal.getMessage() + "; last attempt: " + problem.getMessage()).build();
             }
-            fail(Failures.create(FailureCode.UNAVAILABLE, "timeout elapsed: " + problem));
+            fail(Failures.createTimeout("timeout elapsed", problem));
             return;
         }
         if (nowNanos >= nextAttemptNanos) {
@@ -167,7 +171,7 @@ abstract class AnyNodeCall {
         if (refusalCount >= addresses.size()) {
             fail(failure);
         } else {
-            retry(failure.getMessage(), 0, runtime.getNowNanos());
+            retry(failure, 0, runtime.getNowNanos());
         }
     }
 
@@ -185,9 +189,9 @@ abstract class AnyNodeCall {
         Failure failure = response.getFailure();
         if (isTemporary(failure.getCode())) {
             outcomeUnknown |= changesState() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-            lastRefusalMessage = failure.getMessage();
+            lastRefusal = failure;
             long delayNanos = Durations.fromUnsignedMillis(failure.getRetryDelayMillis());
-            retry(failure.getMessage(), Math.max(delayNanos, RETRY_DELAY_NANOS.initialDelay()), nowNanos);
+            retry(failure, Math.max(delayNanos, RETRY_DELAY_NANOS.initialDelay()), nowNanos);
         } else {
             handleResponse(response, nowNanos);
         }

@@ -4,6 +4,7 @@ import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Completion;
@@ -49,7 +50,7 @@ public final class RouteTracker {
     private int viewCount;
     private long nextResolveNanos = NEVER;
     private int resolveCount;
-    private @Nullable String lastErrorMessage;
+    private @Nullable Failure lastError;
 
     public RouteTracker(
             ClientRuntime runtime,
@@ -77,23 +78,23 @@ public final class RouteTracker {
         return viewCount;
     }
 
-    public void setLastErrorMessage(String message) {
-        lastErrorMessage = message;
+    public void setLastError(Failure failure) {
+        lastError = failure;
     }
 
-    public String describeProblem() {
+    public Failure getProblem() {
         if (route == null && resolveCall != null) {
-            return resolveCall.describeProblem();
+            return resolveCall.getProblem();
         }
         Member primary = selector.getPrimary();
         Failure failure = primary == null ? null : primary.connection.getLastFailure();
         if (failure != null) {
-            return failure.getMessage();
+            return failure;
         }
-        if (lastErrorMessage != null) {
-            return lastErrorMessage;
+        if (lastError != null) {
+            return lastError;
         }
-        return primary == null ? "no primary is known" : "no response from node " + primary.connection.getAddress();
+        return Failures.create(FailureCode.UNAVAILABLE, primary == null ? "no primary is known" : "no response from node " + primary.connection.getAddress());
     }
 
     /** Returns the member for the next attempts. Asks any node for the route at first use, and while no member works. */
@@ -121,7 +122,7 @@ public final class RouteTracker {
         selector.recordServing(member);
         nextResolveNanos = NEVER;
         resolveCount = 0;
-        lastErrorMessage = null;
+        lastError = null;
         cancelResolve();
         standby.checkIfDue(selector.getCandidates(), getGroupId(), nowNanos);
     }
@@ -266,7 +267,7 @@ public final class RouteTracker {
                 },
                 failure -> {
                     resolveCall = null;
-                    lastErrorMessage = failure.getMessage();
+                    lastError = failure;
                     if (route == null && failure.getCode() != FailureCode.UNAVAILABLE) {
                         listener.onResolveFailed(failure);
                     }

@@ -21,6 +21,13 @@ public final class Failures {
         return Failure.newBuilder().setCode(code).setMessage(message).build();
     }
 
+    /** Returns the failure of a call whose timeout has elapsed, with the reason of its last {@code problem}. */
+    public static Failure createTimeout(String description, Failure problem) {
+        return create(FailureCode.UNAVAILABLE, description + ": " + problem.getMessage()).toBuilder()
+                .setReason(problem.getReason())
+                .build();
+    }
+
     /** Returns the failure to report for {@code failure} after an attempt that may have been applied. */
     public static Failure toOutcomeUnknown(Failure failure) {
         return create(FailureCode.OUTCOME_UNKNOWN, "the operation may have been applied: " + failure.getMessage());
