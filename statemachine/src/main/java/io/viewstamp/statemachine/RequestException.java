@@ -37,7 +37,8 @@ public final class RequestException extends RuntimeException {
 
     public static RequestException newOverloaded(FailureReason reason, String message) {
         return new RequestException(Failure.newBuilder()
-                .setCode(FailureCode.OVERLOADED).setReason(reason)
+                .setCode(FailureCode.OVERLOADED)
+                .setReason(reason)
                 .setMessage(message)
                 .setRetryDelayMillis(OVERLOAD_RETRY_DELAY_MILLIS)
                 .build());

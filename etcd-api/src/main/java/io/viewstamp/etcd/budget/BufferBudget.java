@@ -1,7 +1,6 @@
 package io.viewstamp.etcd.budget;
 
 import io.viewstamp.client.ViewstampException;
-import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ResourceBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;

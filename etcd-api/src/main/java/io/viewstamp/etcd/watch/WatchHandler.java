@@ -1,6 +1,5 @@
 package io.viewstamp.etcd.watch;
 
-import io.viewstamp.protocol.FailureReason;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.InvalidArgumentException;
@@ -17,7 +16,7 @@ import io.viewstamp.etcd.kv.KeyCalls;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;

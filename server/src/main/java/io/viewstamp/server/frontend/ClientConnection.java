@@ -198,7 +198,8 @@ public final class ClientConnection implements ChannelListener {
         long requestId = readRequestId(CodedInputStream.newInstance(prefix), message);
         send(
                 refused
-                        ? Failures.createOverloaded(requestId, context.budget().getBuffers().createRefusal())
+                        ? Failures.createOverloaded(
+                                requestId, context.budget().getBuffers().createRefusal())
                         : Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, message));
     }
 

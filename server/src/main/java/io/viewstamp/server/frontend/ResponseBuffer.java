@@ -94,7 +94,10 @@ final class ResponseBuffer {
 
     private @Nullable Failure findRefusal(long heapBytes, boolean writable) {
         if (isBacklogFull()) {
-            return Failure.newBuilder().setCode(FailureCode.OVERLOADED).setMessage("the client does not read its responses fast enough").build();
+            return Failure.newBuilder()
+                    .setCode(FailureCode.OVERLOADED)
+                    .setMessage("the client does not read its responses fast enough")
+                    .build();
         } else if (heapBytes < UNCHARGED_BYTES) {
             return null;
         } else if (writable) {

@@ -2,9 +2,9 @@ package io.viewstamp.statemachine.watch;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;

@@ -67,7 +67,8 @@ public final class NamespaceChannel {
         this.name = name;
         this.selector = new MemberSelector(runtime, core.getConnections());
         this.routes = new RouteTracker(runtime, core.getAnyNodeCalls(), name, selector, new RouteListener());
-        this.outageDetector = new OutageDetector(runtime, name, () -> routes.getProblem().getMessage());
+        this.outageDetector =
+                new OutageDetector(runtime, name, () -> routes.getProblem().getMessage());
         this.calls = new PendingCalls(core, routes::getGroupId);
     }
 

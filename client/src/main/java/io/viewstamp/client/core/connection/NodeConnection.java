@@ -566,7 +566,9 @@ public final class NodeConnection {
         // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.
         suspected |= retained || !ready || requests.size() > 0;
         disconnect();
-        lastFailure = failure.toBuilder().setMessage("node " + address + ": " + failure.getMessage()).build();
+        lastFailure = failure.toBuilder()
+                .setMessage("node " + address + ": " + failure.getMessage())
+                .build();
         reconnectNanos =
                 runtime.getNowNanos() + RECONNECT_DELAY_NANOS.getJitteredDelay(failureCount++, runtime.getRandom());
         pool.getListener().onConnectionChanged(this);

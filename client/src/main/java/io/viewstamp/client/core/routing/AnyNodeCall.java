@@ -122,7 +122,9 @@ abstract class AnyNodeCall {
         if (lastError != null) {
             return lastError;
         }
-        return Failures.create(FailureCode.UNAVAILABLE, "no response from " + (connection == null ? "any node" : "node " + connection.getAddress()));
+        return Failures.create(
+                FailureCode.UNAVAILABLE,
+                "no response from " + (connection == null ? "any node" : "node " + connection.getAddress()));
     }
 
     final void onTimer(long nowNanos) {
@@ -137,7 +139,9 @@ abstract class AnyNodeCall {
             Failure problem = getProblem();
             // The last attempt may have gone to a dead endpoint, which says nothing about the cause.
             if (lastRefusal != null && !lastRefusal.getMessage().equals(problem.getMessage())) {
-                problem = lastRefusal.toBuilder().setMessage(lastRefusal.getMessage() + "; last attempt: " + problem.getMessage()).build();
+                problem = lastRefusal.toBuilder()
+                        .setMessage(lastRefusal.getMessage() + "; last attempt: " + problem.getMessage())
+                        .build();
             }
             fail(Failures.createTimeout("timeout elapsed", problem));
             return;

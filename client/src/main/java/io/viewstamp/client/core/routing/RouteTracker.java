@@ -4,10 +4,10 @@ import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 
-import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Route;
@@ -94,7 +94,9 @@ public final class RouteTracker {
         if (lastError != null) {
             return lastError;
         }
-        return Failures.create(FailureCode.UNAVAILABLE, primary == null ? "no primary is known" : "no response from node " + primary.connection.getAddress());
+        return Failures.create(
+                FailureCode.UNAVAILABLE,
+                primary == null ? "no primary is known" : "no response from node " + primary.connection.getAddress());
     }
 
     /** Returns the member for the next attempts. Asks any node for the route at first use, and while no member works. */
