@@ -84,6 +84,9 @@ public final class FeatureLevel {
     /** Shards return to a worker after its backoff, and chains of moves place shards that only full workers accept. */
     public static final int REVISED_SHARD_ASSIGNMENT = 3;
 
+    /** The primary's planner logs where shards go, and execution no longer computes an assignment. */
+    public static final int SHARD_DECISIONS = 4;
+
     /** The progress of reservation timers is logged, so a view change does not restart them. */
     public static final int TIMER_PROGRESS = 3;
 

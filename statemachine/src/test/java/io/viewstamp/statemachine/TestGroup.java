@@ -183,8 +183,10 @@ public final class TestGroup implements ServiceContext {
     }
 
     public void commitEntries() {
-        applyEntries();
-        runDeferredActions();
+        do {
+            applyEntries();
+            runDeferredActions();
+        } while (!uncommitted.isEmpty());
     }
 
     /** Commits without ending the iteration of the event loop. */

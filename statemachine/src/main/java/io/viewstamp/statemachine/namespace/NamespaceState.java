@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.namespace;
 
+import io.viewstamp.statemachine.legacy.ComputedAssignment;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -32,7 +33,7 @@ public final class NamespaceState implements FeatureLevelSource {
     public final Acquisitions acquisitions = new Acquisitions(this, keys, sessions);
     public final ReplayCost replayCost = new ReplayCost();
     public final Elections elections = new Elections(effects.grants, replayCost);
-    public final ShardSets shardSets = new ShardSets(this, effects.grants, elections, LevelOneShardSet::new);
+    public final ShardSets shardSets = new ShardSets(this, effects.grants, elections, LevelOneShardSet::new, ComputedAssignment.createFactory(this));
     public final ClientTable clients = new ClientTable();
     public final LockDelays lockDelays = new LockDelays(this, keys, sessions, elections);
     public final LockWait lockWait = new LockWait(this);
@@ -127,6 +128,9 @@ public final class NamespaceState implements FeatureLevelSource {
         }
         if (hasFeatureLevel(FeatureLevel.MANAGED_SHARD_SETS)) {
             shardSets.enableManagedSets();
+        }
+        if (hasFeatureLevel(FeatureLevel.SHARD_DECISIONS)) {
+            shardSets.enableDecisions();
         }
         if (hasFeatureLevel(FeatureLevel.RELEASE_TICKETS)) {
             sessions.lastDetachmentRevision = Math.max(sessions.lastDetachmentRevision, acquisitions.discardRecords());

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.serving;
 
+import io.viewstamp.statemachine.planner.PlanScheduler;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
@@ -69,6 +70,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final Compactor compactor;
     private final ResultEvictor resultEvictor;
     private final LoggedTimerQueue timerQueue;
+    private final PlanScheduler planScheduler;
     private final FeatureUpgrade upgrade;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
     private final Runnable confirmationAction = this::answerOldestRequest;
@@ -100,6 +102,7 @@ final class WriteProcessor implements PrimaryInputs {
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
+        this.planScheduler = new PlanScheduler(context, state, log);
         this.admission = new WriteAdmission(context, state, backlog);
         this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
@@ -349,6 +352,7 @@ final class WriteProcessor implements PrimaryInputs {
                 sendResult(request, submission.entry(), caller, result);
             }
         }
+        planScheduler.onApplied(entry);
         if (entry.hasExpireSessions()) {
             context.runAtIterationEnd(this::continueExpiry);
         }
@@ -403,6 +407,7 @@ final class WriteProcessor implements PrimaryInputs {
         sessionTimers.logClockIfDue();
         endElapsedHolds();
         timerQueue.tick();
+        planScheduler.tick();
         resultEvictor.tick();
         // Probes bound the part of an outage that counts against sessions.
         long nowMillis = clock.getMillis();
@@ -439,6 +444,7 @@ final class WriteProcessor implements PrimaryInputs {
     /** Fails every open request. */
     void stop() {
         isStopped = true;
+        planScheduler.stop();
         Failure notPrimary = Failure.newBuilder()
                 .setCode(FailureCode.NOT_PRIMARY)
                 .setMessage("this replica is no longer the primary")

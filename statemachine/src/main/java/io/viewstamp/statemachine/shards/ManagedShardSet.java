@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.shards;
 
 import static java.util.Objects.requireNonNull;
+import io.viewstamp.statemachine.format.ShardSetPlan;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
@@ -27,17 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard set from feature level 2 on. This class admits and removes members. {@link WorkerTable} tracks the workers
- * that they act for, {@link ShardAssignment} decides where each shard should be, {@link JoinBatch} decides when, and
- * {@link ShardHandoffs} moves it there.
+ * that they act for, {@link ShardAssignment} records where each shard should be, and {@link ShardHandoffs} moves it
+ * there.
  */
 public final class ManagedShardSet extends ShardSet {
     private static final int MAX_FORMER_SHARD_COUNTS = 32;
 
     final ShardHandoffs handoffs = new ShardHandoffs(this);
-    final ShardAssignment assignment =
-            new ShardAssignment(handoffs::markShard, table::hasFeatureLevel, table.replayCost);
     final WorkerTable workers = new WorkerTable(this);
-    final JoinBatch joins = new JoinBatch(this);
+    ShardAssignment assignment = table.createAssignment(this);
 
     /** The counts before resizes; below feature level 3, only the first and the latest ones. */
     final IntArrayList formerShardCounts = new IntArrayList();
@@ -89,6 +88,23 @@ public final class ManagedShardSet extends ShardSet {
             shardSet.handoffs.restoreCounts(shard);
         }
         return shardSet;
+    }
+
+    /** Switches to logged decisions. Every grant, release request and assignee stays as it is. */
+    void enableDecisions() {
+        if (!(assignment instanceof DecidedAssignment)) {
+            assignment.close();
+            assignment = DecidedAssignment.convert(this, assignment);
+        }
+    }
+
+    void applyPlan(ShardSetPlan plan) {
+        plan.getDecisionsList().forEach(((DecidedAssignment) assignment)::applyDecision);
+        markDirty();
+    }
+
+    public Worker getWorker(long id) {
+        return workers.getWorker(id);
     }
 
     @Override
@@ -197,12 +213,12 @@ public final class ManagedShardSet extends ShardSet {
             worker.member.isReplaced = true;
             table.changes.replacedSession = worker.member.session;
         } else {
-            joins.addJoin(members.isEmpty());
+            assignment.onJoin(members.isEmpty());
             assignment.clearOperatorMoves();
         }
         if (worker == null) {
             worker = workers.createWorker(settings, Worker.Capacity.of(request), seed);
-            joins.addNewWorker(worker);
+            assignment.onWorkerCreated(worker);
         }
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
@@ -293,22 +309,24 @@ public final class ManagedShardSet extends ShardSet {
 
     @Override
     public void updateGrants(long token) {
-        joins.updateAssignment();
+        assignment.beforeGrants();
         handoffs.updateGrants(token);
         // A removed shard keeps its election until it is free, so that growing again cannot give it a second owner.
         while (elections.size() > getShardCount() && elections.getLast().isFree()) {
             handoffs.clearPhase(assignment.shards.removeLast());
             removeLastElection();
         }
+        table.observer.onSetChanged(this);
     }
 
     @Override
     public void drop() {
         List.copyOf(workers.getWorkers()).forEach(workers::removeWorker);
         assignment.shards.forEach(handoffs::clearPhase);
-        joins.endBatch();
+        assignment.close();
         cancelRetentionTimer();
         super.drop();
+        table.observer.onSetDropped(this);
     }
 
     @Override

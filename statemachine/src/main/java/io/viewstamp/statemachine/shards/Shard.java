@@ -6,28 +6,41 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of a {@link ManagedShardSet}: where it should be. Its {@code Election} says who owns it at present. */
-final class Shard {
-    final int index;
+public final class Shard {
+    public final int index;
 
     // ShardAssignment changes these.
 
     /** Null if no worker has capacity, or if a resize has removed the shard. */
     @Nullable
-    Worker assignee;
+    public Worker assignee;
 
     @Nullable
-    Worker pinnedWorker;
+    public Worker pinnedWorker;
 
     /** The workers that had to give the shard up and get it back when they return. An earlier one has precedence. */
-    List<Worker> formerWorkers = List.of();
+    public List<Worker> formerWorkers = List.of();
 
-    /** The assignee's member owns the shard and has not been asked to release it. */
-    boolean isSettled;
+    /** Below feature level 4: the assignee's member owns the shard and has not been asked to release it. */
+    public boolean isSettled;
 
-    boolean isMovedByOperator;
+    /** Below feature level 4, in place of {@link #moveTargetId}. */
+    public boolean isMovedByOperator;
 
     /** The shard has had no assignee since one failed to acquire it. */
-    boolean hasFailed;
+    public boolean hasFailed;
+
+    /** The id of the membership that gets the next grant, while it is the assignee's; otherwise without effect. */
+    long successorId;
+
+    /** The assignee has declined the shard, and no decision has followed. */
+    boolean isDeclined;
+
+    /** The id of the worker to which an operator has moved the shard without a pin, or 0. */
+    long moveTargetId;
+
+    /** The id of the assignee before that move, or 0. */
+    long moveSourceId;
 
     // ShardHandoffs changes these.
 
@@ -43,17 +56,7 @@ final class Shard {
         this.index = index;
     }
 
-    boolean isAssignedTo(@Nullable Worker worker) {
+    public boolean isAssignedTo(@Nullable Worker worker) {
         return worker != null && worker.equals(assignee);
-    }
-
-    /** Returns true if balancing must not move the shard. */
-    boolean isFixed() {
-        return isMovedByOperator || isAssignedTo(pinnedWorker);
-    }
-
-    /** Returns true if the shard moves anyway when another worker returns. */
-    boolean isBorrowed() {
-        return pinnedWorker != null || !formerWorkers.isEmpty();
     }
 }

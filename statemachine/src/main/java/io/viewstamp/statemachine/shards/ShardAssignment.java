@@ -1,60 +1,39 @@
 package io.viewstamp.statemachine.shards;
 
-import static java.util.Objects.requireNonNull;
-
-import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.statemachine.FeatureLevelSource;
+import io.viewstamp.statemachine.format.ManagedSetState;
+import io.viewstamp.statemachine.format.ShardState;
 import io.viewstamp.statemachine.work.ReplayCost;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which worker each shard should be on. It knows no sessions, grants or time, its result is a function of the
- * calls alone, and each call takes logarithmic time per shard that it moves.
+ * Records which worker each shard of a set should be on. {@link DecidedAssignment} takes that from logged decisions.
+ * Below feature level 4 a subclass computes it from the events that the methods without a body report.
  */
-final class ShardAssignment {
-    /**
-     * The most former workers that a shard records. A further one replaces the last, so both the first and the latest
-     * worker can get the shard back.
-     */
-    private static final int MAX_FORMER_WORKERS = 8;
-
-    /** The shards by index. The list is longer than {@link #shardCount} while removed shards wait for their release. */
-    final List<Shard> shards = new ArrayList<>();
-
-    private final WorkerRanking ranking;
-    private final ReplayCost replayCost;
-    private final IntConsumer onAssigneeChanged;
-    private final FeatureLevelSource features;
-    private final TreeSet<Integer> unassignedIndexes = new TreeSet<>();
-
-    /** The unassigned shards whose last grant failed. They have their own set, because fewer workers may receive them. */
-    private final TreeSet<Integer> unassignedFailedIndexes = new TreeSet<>();
-
-    private final Set<Shard> shardsMovedByOperator = new TreeSet<>(Comparator.comparingInt(shard -> shard.index));
-    private int shardCount;
-
-    /** Creates an empty assignment. {@code onAssigneeChanged} receives a shard's index, and must not call this object. */
-    ShardAssignment(IntConsumer onAssigneeChanged, FeatureLevelSource features, ReplayCost replayCost) {
-        this.ranking = new WorkerRanking(replayCost);
-        this.replayCost = replayCost;
-        this.features = features;
-        this.onAssigneeChanged = onAssigneeChanged;
+public abstract class ShardAssignment {
+    public interface Factory {
+        ShardAssignment createAssignment(ManagedShardSet shardSet);
     }
 
-    int getShardCount() {
+    /** The shards by index. The list is longer than the shard count while removed shards wait for their release. */
+    protected final List<Shard> shards = new ArrayList<>();
+
+    protected final ReplayCost replayCost;
+    final ManagedShardSet shardSet;
+    int shardCount;
+
+    protected ShardAssignment(ManagedShardSet shardSet) {
+        this.shardSet = shardSet;
+        this.replayCost = shardSet.table.replayCost;
+    }
+
+    protected final int getShardCount() {
         return shardCount;
     }
 
-    void resize(int newShardCount) {
+    final void resize(int newShardCount) {
         int formerShardCount = shardCount;
         shardCount = newShardCount;
         while (shards.size() < newShardCount) {
@@ -69,260 +48,78 @@ final class ShardAssignment {
     }
 
     /** Adds a worker that is {@link Worker.Availability#UNAVAILABLE}. */
-    void addWorker(Worker worker) {
-        ranking.addWorker(worker);
+    protected abstract void addWorker(Worker worker);
+
+    protected abstract void removeWorker(Worker worker);
+
+    protected abstract void setCapacity(Worker worker, Worker.Capacity capacity);
+
+    /** Also called with an unchanged {@code availability}, after each change of the worker's member. */
+    protected abstract void setAvailability(Worker worker, Worker.Availability availability);
+
+    protected abstract void setAvailabilityWithoutMoves(Worker worker, Worker.Availability availability);
+
+    /** Sets the assignee of {@code shard}; with a null {@code worker}, to none. */
+    protected abstract void assign(Shard shard, @Nullable Worker worker);
+
+    protected abstract void setPinnedWorker(Shard shard, @Nullable Worker worker);
+
+    protected abstract void setFormerWorkers(Shard shard, List<Worker> workers);
+
+    protected abstract void transferPins(Worker source, Worker target);
+
+    protected abstract boolean hasCapacityForPin(Worker worker);
+
+    /** Executes an operator's move, whose preconditions hold. */
+    protected abstract void moveShard(Shard shard, Worker worker, boolean isPinning);
+
+    protected abstract void clearOperatorMoves();
+
+    /** Returns true if the free {@code shard} is to be granted to the member of its assignee. */
+    protected abstract boolean mayGrant(Shard shard);
+
+    /** Returns true if the owner of {@code shard} is to be asked for its release without a decision. */
+    protected abstract boolean mustRelease(Shard shard, boolean isSettled);
+
+    /** Returns the indexes of the shards whose grant to {@code worker} may be outstanding. */
+    protected abstract int[] listAwaitedShards(Worker worker);
+
+    /** Reports that the member of the assignee has resigned {@code shard}, other than after a failure. */
+    protected abstract void onResigned(Shard shard, boolean isStuck, boolean isDeclined);
+
+    /** Restores the fields of {@code state} that depend on the feature level, after the assignee. */
+    protected abstract void restoreShard(Shard shard, ShardState state);
+
+    protected void onGranted(Shard shard) {}
+
+    protected void onJoin(boolean isFirstMember) {}
+
+    protected void onWorkerCreated(Worker worker) {}
+
+    protected void beforeGrants() {}
+
+    protected void setSettled(Shard shard, boolean isSettled) {}
+
+    protected void encodeState(ManagedSetState.Builder state) {}
+
+    protected void restoreState(ManagedSetState state) {}
+
+    /** Cancels the timers of this object. */
+    protected void close() {}
+
+    /** Leaves the shard to a worker that is not backing off. */
+    final void unassignAfterFailure(Shard shard) {
+        shard.hasFailed = true;
+        assign(shard, null);
     }
 
-    void removeWorker(Worker worker) {
-        setAvailabilityWithoutMoves(worker, Worker.Availability.UNAVAILABLE);
-        forEachShard(worker.shards.copyIndexes(), shard -> assign(shard, null));
+    /** Removes the pins of {@code worker}, and its entries among the former workers of shards. */
+    protected final void removeReferences(Worker worker) {
         forEachShard(worker.pinnedShards.toIntArray(), shard -> setPinnedWorker(shard, null));
         forEachShard(worker.formerShards.toIntArray(), shard -> removeFormerWorker(shard, worker));
-        ranking.removeWorker(worker);
     }
 
-    void setCapacity(Worker worker, Worker.Capacity capacity) {
-        if (capacity.equals(worker.capacity)) {
-            return;
-        }
-        ranking.setCapacity(worker, capacity);
-        forEachShard(worker.shards.copyIndexes(), shard -> {
-            if (!worker.accepts(shard)) {
-                assign(shard, null);
-            }
-        });
-        returnPinnedShards(worker);
-    }
-
-    private void enforceMaximum(Worker worker) {
-        while (worker.getLoad() > worker.capacity.maxShards()) {
-            assign(shards.get(worker.shards.getFirstIndex()), null);
-        }
-    }
-
-    void setAvailabilityWithoutMoves(Worker worker, Worker.Availability availability) {
-        ranking.updateWorker(worker, () -> worker.availability = availability);
-    }
-
-    void setAvailability(Worker worker, Worker.Availability availability) {
-        if (availability == worker.availability) {
-            return;
-        }
-        setAvailabilityWithoutMoves(worker, availability);
-        switch (availability) {
-            case AVAILABLE -> {
-                returnPinnedShards(worker);
-                returnFormerShards(worker);
-            }
-            case PROBATION -> {
-                returnPinnedShards(worker);
-                // One shard shows whether the worker has recovered, without interrupting its whole share.
-                tryBalancingMove(worker);
-            }
-            case BACKING_OFF ->
-                forEachShard(
-                        worker.shards.copyUnsettledIndexes(),
-                        features.hasFeatureLevel(FeatureLevel.REVISED_SHARD_ASSIGNMENT)
-                                ? this::unassignUntilReturn
-                                : shard -> assign(shard, null));
-            case STUCK -> forEachShard(worker.shards.copyUnsettledIndexes(), this::unassignUntilReturn);
-            case RESERVED -> {}
-            case UNAVAILABLE -> forEachShard(worker.shards.copyIndexes(), this::unassignUntilReturn);
-        }
-    }
-
-    /** Takes a shard from its assignee, which gets it back when it is next available. */
-    void unassignUntilReturn(Shard shard) {
-        Worker worker = requireNonNull(shard.assignee);
-        assign(shard, null);
-        setFormerWorkers(
-                shard,
-                Stream.concat(shard.formerWorkers.stream().limit(MAX_FORMER_WORKERS - 1), Stream.of(worker))
-                        .toList());
-    }
-
-    void transferPins(Worker source, Worker target) {
-        forEachShard(source.pinnedShards.toIntArray(), shard -> setPinnedWorker(shard, target));
-        returnPinnedShards(target);
-    }
-
-    private void returnPinnedShards(Worker worker) {
-        if (worker.availability.isAtLeast(Worker.Availability.PROBATION)) {
-            forEachShard(worker.pinnedShards.toIntArray(), shard -> {
-                if (worker.accepts(shard) && shard.index < shardCount) {
-                    assign(shard, worker);
-                }
-            });
-        }
-        enforceMaximum(worker);
-    }
-
-    private void returnFormerShards(Worker worker) {
-        forEachShard(worker.formerShards.toIntArray(), shard -> {
-            if (worker.hasCapacity() && worker.accepts(shard) && !shard.isFixed()) {
-                assign(shard, worker);
-            } else {
-                removeFormerWorker(shard, worker);
-            }
-        });
-    }
-
-    /**
-     * Gives each shard without an assignee to the least loaded worker that has capacity for it. Returns the number of assigned
-     * shards, which is at most {@code maxCount}.
-     */
-    int assignFreeShards(int maxCount) {
-        int count = assignShards(unassignedFailedIndexes, Worker.Availability.PROBATION, maxCount);
-        // One shard that fails everywhere makes all workers back off, and must not leave the others unowned.
-        return count + assignShards(unassignedIndexes, Worker.Availability.BACKING_OFF, maxCount - count);
-    }
-
-    /** Starts with the highest indexes, which the fewest workers accept. */
-    private int assignShards(NavigableSet<Integer> indexes, Worker.Availability minAvailability, int maxCount) {
-        int count = 0;
-        for (int indexLimit : ranking.getAcceptedShardCounts().reversed()) {
-            for (Integer index = indexes.lower(indexLimit);
-                    index != null && count < maxCount;
-                    index = indexes.lower(index)) {
-                Worker receiver = ranking.findReceiver(index, minAvailability);
-                if (receiver == null) {
-                    break;
-                }
-                assign(shards.get(index), receiver);
-                count++;
-            }
-        }
-        return count;
-    }
-
-    /**
-     * Moves one shard if that makes the spread more even, or else frees capacity for an unassigned one. Each call lowers a bounded sum
-     * or the number of unassigned shards, so repeated calls end with false.
-     */
-    boolean improveBalance() {
-        for (int indexLimit : ranking.getAcceptedShardCounts()) {
-            Worker receiver = ranking.findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
-            if (receiver != null && tryBalancingMove(receiver)) {
-                // The donor may now have capacity for a shard that the receiver does not accept.
-                assignFreeShards(1);
-                return true;
-            }
-        }
-        return features.hasFeatureLevel(FeatureLevel.REVISED_SHARD_ASSIGNMENT)
-                && (tryFreeCapacity(unassignedIndexes) || tryFreeCapacity(unassignedFailedIndexes));
-    }
-
-    /**
-     * Assigns the first of {@code indexes}, which only full workers accept, through a chain of workers that each pass a shard to
-     * one that accepts fewer indexes. Moves nothing unless the chain is complete, because balancing would undo it.
-     */
-    private boolean tryFreeCapacity(NavigableSet<Integer> indexes) {
-        if (indexes.isEmpty()) {
-            return false;
-        }
-        Shard shard = shards.get(indexes.first());
-        Worker worker = ranking.findLeastRestrictedReceiver();
-        List<Worker> chain = new ArrayList<>();
-        while (worker != null && !worker.accepts(shard)) {
-            chain.add(worker);
-            worker = ranking.findLessRestrictedDonor(worker, shard);
-        }
-        if (worker == null) {
-            return false;
-        }
-        chain.add(worker);
-        for (int index = 1; index < chain.size(); index++) {
-            moveOneShard(chain.get(index), chain.get(index - 1));
-        }
-        assign(shard, worker);
-        return true;
-    }
-
-    private boolean tryBalancingMove(Worker receiver) {
-        Worker donor = ranking.findDonor(receiver);
-        if (donor == null || !receiver.hasCapacity() || WorkerRanking.evaluateMove(donor, receiver) >= 0) {
-            return false;
-        }
-        moveOneShard(donor, receiver);
-        return true;
-    }
-
-    /**
-     * Gives a new worker that balancing has left idle the shard of a worker that is busier in other sets, or that this
-     * set prefers less. Otherwise the workers that started first would own the shards of every set.
-     */
-    void applyPreference(Worker newWorker) {
-        if (newWorker.getLoad() > 0 || newWorker.availability != Worker.Availability.AVAILABLE) {
-            return;
-        }
-        Worker donor = ranking.findDonor(newWorker);
-        if (donor == null || WorkerRanking.evaluateMove(donor, newWorker) > 0) {
-            return;
-        }
-        int excessLoad = donor.total.shardCount - 1 - newWorker.total.shardCount;
-        if (excessLoad > 0 || (excessLoad == 0 && newWorker.preference < donor.preference)) {
-            moveOneShard(donor, newWorker);
-        }
-    }
-
-    /** Moves a shard that its assignee has given up, if another worker can take it without a less even spread. */
-    void offerToOtherWorker(Shard shard) {
-        Worker donor = requireNonNull(shard.assignee);
-        Worker receiver = ranking.findReceiver(shard.index, Worker.Availability.AVAILABLE);
-        if (receiver != null && !shard.isFixed() && WorkerRanking.evaluateMove(donor, receiver) <= 0) {
-            assign(shard, receiver);
-        }
-    }
-
-    private void moveOneShard(Worker donor, Worker receiver) {
-        assign(shards.get(donor.shards.findMovableIndex(receiver.capacity.acceptedShardCount())), receiver);
-    }
-
-    /** Keeps balancing from moving the shard until {@link #clearOperatorMoves}. */
-    void markMovedByOperator(Shard shard) {
-        if (!shard.isMovedByOperator) {
-            updateShard(shard, () -> shard.isMovedByOperator = true);
-            shardsMovedByOperator.add(shard);
-        }
-    }
-
-    void clearOperatorMoves() {
-        shardsMovedByOperator.forEach(shard -> updateShard(shard, () -> shard.isMovedByOperator = false));
-        shardsMovedByOperator.clear();
-    }
-
-    void setSettled(Shard shard, boolean isSettled) {
-        if (shard.isSettled != isSettled) {
-            // The worker's rank does not depend on this property.
-            Worker worker = requireNonNull(shard.assignee);
-            worker.shards.remove(shard);
-            shard.isSettled = isSettled;
-            worker.shards.add(shard);
-        }
-    }
-
-    void setPinnedWorker(Shard shard, @Nullable Worker worker) {
-        Worker formerWorker = shard.pinnedWorker;
-        updateShard(shard, () -> shard.pinnedWorker = worker);
-        if (worker != null) {
-            worker.pinnedShards.add(shard.index);
-        }
-        if (formerWorker != null && !formerWorker.equals(worker)) {
-            formerWorker.pinnedShards.remove(shard.index);
-            // A worker that has rejoined with a lower maximum can have more pins than capacity.
-            if (formerWorker.pinnedShards.size() >= formerWorker.capacity.maxShards()) {
-                returnPinnedShards(formerWorker);
-            }
-        }
-    }
-
-    void setFormerWorkers(Shard shard, List<Worker> workers) {
-        shard.formerWorkers.forEach(worker -> worker.formerShards.remove(shard.index));
-        updateShard(shard, () -> shard.formerWorkers = workers);
-        workers.forEach(worker -> worker.formerShards.add(shard.index));
-    }
-
-    private void removeFormerWorker(Shard shard, Worker worker) {
+    protected final void removeFormerWorker(Shard shard, Worker worker) {
         setFormerWorkers(
                 shard,
                 shard.formerWorkers.stream()
@@ -330,59 +127,11 @@ final class ShardAssignment {
                         .toList());
     }
 
-    /** Assigns {@code shard} to {@code worker}, or with null leaves it to {@link #assignFreeShards}. */
-    void assign(Shard shard, @Nullable Worker worker) {
-        if (shard.isAssignedTo(worker)) {
-            return;
-        }
-        Worker formerAssignee = shard.assignee;
-        if (formerAssignee != null) {
-            ranking.updateWorker(formerAssignee, () -> formerAssignee.shards.remove(shard));
-            formerAssignee.total.shardCount--;
-        }
-        shard.assignee = worker;
-        shard.isSettled = false;
-        shard.isMovedByOperator = false;
-        if (worker != null) {
-            ranking.updateWorker(worker, () -> worker.shards.add(shard));
-            worker.total.shardCount++;
-        }
-        shardsMovedByOperator.remove(shard);
-        unassignedIndexes.remove(shard.index);
-        unassignedFailedIndexes.remove(shard.index);
-        if (worker == null && shard.index < shardCount) {
-            (shard.hasFailed ? unassignedFailedIndexes : unassignedIndexes).add(shard.index);
-        } else {
-            shard.hasFailed = false;
-        }
-        if (worker != null && shard.formerWorkers.contains(worker)) {
-            // The later entries had only borrowed the shard from this worker.
-            setFormerWorkers(shard, List.copyOf(shard.formerWorkers.subList(0, shard.formerWorkers.indexOf(worker))));
-        }
-        onAssigneeChanged.accept(shard.index);
+    protected final void markShard(Shard shard) {
+        shardSet.handoffs.markShard(shard.index);
     }
 
-    /** Leaves the shard to a worker that is not backing off. */
-    void unassignAfterFailure(Shard shard) {
-        shard.hasFailed = true;
-        assign(shard, null);
-    }
-
-    /** Applies a change to the properties by which the assignee sorts its shards. */
-    private void updateShard(Shard shard, Runnable change) {
-        Worker worker = shard.assignee;
-        if (worker == null) {
-            change.run();
-            return;
-        }
-        ranking.updateWorker(worker, () -> {
-            worker.shards.remove(shard);
-            change.run();
-            worker.shards.add(shard);
-        });
-    }
-
-    private void forEachShard(int[] indexes, Consumer<Shard> action) {
+    protected final void forEachShard(int[] indexes, Consumer<Shard> action) {
         replayCost.chargeScan(indexes.length);
         for (int index : indexes) {
             action.accept(shards.get(index));

@@ -47,8 +47,8 @@ final class ShardHandoffs {
         shardSet.getOwnedShards(member.session).forEach(election -> markShard(election.shardIndex));
     }
 
-    void markUnsettledShards(Worker worker) {
-        Arrays.stream(worker.shards.copyUnsettledIndexes()).forEach(this::markShard);
+    void markAwaitedShards(Worker worker) {
+        Arrays.stream(shardSet.assignment.listAwaitedShards(worker)).forEach(this::markShard);
     }
 
     void clearMarks() {
@@ -61,10 +61,11 @@ final class ShardHandoffs {
             Election election = shardSet.elections.get(index);
             if (election.leader == null) {
                 tryGrant(shard, election, token);
-            } else if (!election.isReleaseRequested && !isSettled(shard)) {
-                requestRelease(shard, election, shardSet.getMember(election.leader));
+            } else if (shardSet.assignment.mustRelease(shard, isSettled(shard))) {
+                requestRelease(shard);
             }
             shardSet.assignment.setSettled(shard, isSettled(shard));
+            table.observer.onShardChanged(shardSet, index);
         }
         dirtyIndexes.clear();
     }
@@ -96,13 +97,21 @@ final class ShardHandoffs {
                 && worker.member.ownedShardCount < worker.capacity.maxShards()
                 && shard.phase != ShardState.Phase.DELAYED
                 && election.isFree()
+                && shardSet.assignment.mayGrant(shard)
                 && !table.elections.areGrantsSuspended()) {
             worker.member.ownedShardCount++;
             table.elections.grant(election, worker.member.session, worker.value, token);
+            shardSet.assignment.onGranted(shard);
         }
     }
 
-    private void requestRelease(Shard shard, Election election, ShardMember owner) {
+    /** Asks the owner of {@code shard} to release it, unless it has been asked. */
+    void requestRelease(Shard shard) {
+        Election election = shardSet.elections.get(shard.index);
+        if (election.leader == null || election.isReleaseRequested) {
+            return;
+        }
+        ShardMember owner = shardSet.getMember(election.leader);
         ShardReleaseReason reason;
         if (owner.isReplaced) {
             reason = ShardReleaseReason.SHARD_RELEASE_REASON_REPLACED;
@@ -163,10 +172,8 @@ final class ShardHandoffs {
         if (shard.isAssignedTo(worker)) {
             if (hasFailed) {
                 shardSet.assignment.unassignAfterFailure(shard);
-            } else if (member.isStuck()) {
-                shardSet.assignment.unassignUntilReturn(shard);
-            } else if (isDeclined) {
-                shardSet.assignment.offerToOtherWorker(shard);
+            } else {
+                shardSet.assignment.onResigned(shard, member.isStuck(), isDeclined);
             }
         }
         if (hasFailed) {
@@ -174,7 +181,7 @@ final class ShardHandoffs {
         }
         shardSet.workers.updateAvailability(worker);
         if (member.ownedShardCount + 1 == worker.capacity.maxShards()) {
-            markUnsettledShards(worker);
+            markAwaitedShards(worker);
         }
     }
 

@@ -21,8 +21,8 @@ final class ShardSetCodec {
         ManagedSetState.Builder state = ManagedSetState.newBuilder()
                 .setShardCount(shardSet.getShardCount())
                 .addAllFormerShardCounts(shardSet.formerShardCounts)
-                .setAbandoned(shardSet.isAbandoned)
-                .setJoinBatch(shardSet.joins.encodeState());
+                .setAbandoned(shardSet.isAbandoned);
+        shardSet.assignment.encodeState(state);
         if (shardSet.retentionTimer != null) {
             state.setRetentionTimer(LoggedTimers.encodeTimer(shardSet.retentionTimer));
         }
@@ -70,6 +70,7 @@ final class ShardSetCodec {
                 .setPinnedWorkerId(getId(shard.pinnedWorker))
                 .setMovedByOperator(shard.isMovedByOperator)
                 .setFailed(shard.hasFailed)
+.setSuccessorId(shard.successorId).setDeclined(shard.isDeclined).setMoveTargetId(shard.moveTargetId).setMoveSourceId(shard.moveSourceId)
                 .setFailureCount(shard.failureCount)
                 .setPhase(shard.phase);
         shard.formerWorkers.forEach(worker -> state.addFormerWorkerIds(worker.id));
@@ -107,7 +108,7 @@ final class ShardSetCodec {
         for (Worker worker : shardSet.workers.getWorkers()) {
             shardSet.assignment.setAvailabilityWithoutMoves(worker, WorkerTable.computeAvailability(worker));
         }
-        shardSet.joins.restoreState(managed.getJoinBatch());
+        shardSet.assignment.restoreState(managed);
         shardSet.handoffs.clearMarks();
     }
 
@@ -125,8 +126,7 @@ final class ShardSetCodec {
                 state.getInstanceId(),
                 state.getValue(),
                 state.getPreference(),
-                new Worker.Capacity(state.getWeight(), state.getMaxShards(), state.getAcceptedShardCount()),
-                shardSet.table.workerLoads);
+                new Worker.Capacity(state.getWeight(), state.getMaxShards(), state.getAcceptedShardCount()));
         worker.rejoinTimeoutMillis = state.getRejoinTimeoutMillis();
         worker.formerIncarnation = state.getFormerIncarnation();
         worker.startMicros = state.getStartMicros();
@@ -170,9 +170,7 @@ final class ShardSetCodec {
                             .map(shardSet.workers::getWorker)
                             .toList());
         }
-        if (state.getMovedByOperator()) {
-            assignment.markMovedByOperator(shard);
-        }
+        assignment.restoreShard(shard, state);
     }
 
     private static void restoreHandoff(ManagedShardSet shardSet, Shard shard, ShardState state) {

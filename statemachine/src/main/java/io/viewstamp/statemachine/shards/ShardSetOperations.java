@@ -45,23 +45,18 @@ final class ShardSetOperations {
                     "shard=" + shard.index + " of shard_set=" + shardSet.name + " cannot move to worker="
                             + move.getWorker() + ": " + obstacle);
         }
-        assignment.assign(shard, worker);
-        assignment.setFormerWorkers(shard, List.of());
-        if (move.getPin()) {
-            assignment.setPinnedWorker(shard, worker);
-        } else {
-            assignment.markMovedByOperator(shard);
-        }
+        assignment.moveShard(shard, worker, move.getPin());
     }
 
-    private static @Nullable String findObstacle(Shard shard, Worker worker, boolean isPinning) {
+    private @Nullable String findObstacle(Shard shard, Worker worker, boolean isPinning) {
         if (!worker.availability.isAtLeast(Worker.Availability.PROBATION)) {
             return "the worker has state=" + ShardSetReports.getWorkerState(worker);
         }
         if (!worker.accepts(shard)) {
             return "the worker accepts only indexes below shard_count=" + worker.capacity.acceptedShardCount();
         }
-        if (!worker.hasCapacity() && !shard.isAssignedTo(worker)) {
+        boolean hasCapacity = isPinning ? assignment.hasCapacityForPin(worker) : worker.hasCapacity();
+        if (!hasCapacity && !shard.isAssignedTo(worker)) {
             return "the worker has its max_shards=" + worker.capacity.maxShards();
         }
         if (!isPinning && shard.pinnedWorker != null && !worker.equals(shard.pinnedWorker)) {

@@ -112,7 +112,7 @@ final class ShardSetReports {
         if (election.leader != null) {
             return ShardSetInfo.Shard.State.OWNED;
         }
-        if (shard.assignee == null) {
+        if (shard.assignee == null || shard.assignee.availability == Worker.Availability.UNAVAILABLE) {
             return ShardSetInfo.Shard.State.UNASSIGNED;
         }
         return shard.assignee.member == null ? ShardSetInfo.Shard.State.RESERVED : ShardSetInfo.Shard.State.WAITING;

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.format.ShardPlan;
+import io.viewstamp.statemachine.format.ShardSetPlan;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -37,7 +39,6 @@ public final class ShardSets {
     final ElectionBudget budget;
     final ReplayCost replayCost;
     public final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
-    final WorkerLoads workerLoads = new WorkerLoads();
     public final Incarnations incarnations;
 
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
@@ -47,13 +48,19 @@ public final class ShardSets {
 
     final SessionIndex<ShardSet> shardSetsBySession = new SessionIndex<>();
     private final UnmanagedShardSet.Factory unmanagedSetFactory;
+    private final ShardAssignment.Factory computedAssignmentFactory;
     private boolean isManaged;
+
+    /** Not replicated, and without influence on the state. */
+    ShardSetObserver observer = ShardSetObserver.NONE;
 
     public ShardSets(
             FeatureLevelSource features,
             GrantChanges changes,
             Elections elections,
-            UnmanagedShardSet.Factory unmanagedSetFactory) {
+            UnmanagedShardSet.Factory unmanagedSetFactory,
+ ShardAssignment.Factory computedAssignmentFactory) {
+        this.computedAssignmentFactory = computedAssignmentFactory;
         this.unmanagedSetFactory = unmanagedSetFactory;
         this.features = features;
         this.incarnations = new Incarnations(features);
@@ -151,6 +158,35 @@ public final class ShardSets {
                 ManagedShardSet converted = ManagedShardSet.convert(unmanagedSet);
                 shardSets.put(converted.name, converted);
                 markDirty(converted);
+            }
+        }
+    }
+
+    /** Switches to the behaviour of {@link FeatureLevel#SHARD_DECISIONS}, after {@link #enableManagedSets}. */
+    public void enableDecisions() {
+        getManagedSets().forEach(ManagedShardSet::enableDecisions);
+    }
+
+    ShardAssignment createAssignment(ManagedShardSet shardSet) {
+        return hasFeatureLevel(FeatureLevel.SHARD_DECISIONS)
+                ? new DecidedAssignment(shardSet)
+                : computedAssignmentFactory.createAssignment(shardSet);
+    }
+
+    /** Returns all sets by name, including those that are not visible. Requires feature level 2. */
+    public List<ManagedShardSet> getManagedSets() {
+        return shardSets.values().stream().map(ManagedShardSet.class::cast).toList();
+    }
+
+    public void setObserver(ShardSetObserver observer) {
+        this.observer = observer;
+    }
+
+    /** Executes the decisions whose conditions still hold, and ignores the others. */
+    public void applyPlan(ShardPlan plan) {
+        for (ShardSetPlan setPlan : plan.getShardSetsList()) {
+            if (shardSets.get(setPlan.getShardSet()) instanceof ManagedShardSet shardSet) {
+                shardSet.applyPlan(setPlan);
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.viewstamp.statemachine.shards;
 
+import java.util.Comparator;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
@@ -10,9 +13,12 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard set assigns shards to. It outlives the processes and sessions that act for it as its members. */
-final class Worker {
+public final class Worker {
+    public static final Comparator<Worker> BY_PREFERENCE =
+            Comparator.<Worker>comparingLong(worker -> worker.preference).thenComparingLong(worker -> worker.id);
+
     /** What the assignment may do with a worker. Of the first three, an earlier one is preferred as a receiver. */
-    enum Availability {
+    public enum Availability {
         AVAILABLE,
         /** Receives only shards for which no available worker has capacity. */
         PROBATION,
@@ -25,13 +31,13 @@ final class Worker {
         /** Has no shards. */
         UNAVAILABLE;
 
-        boolean isAtLeast(Availability other) {
+        public boolean isAtLeast(Availability other) {
             return compareTo(other) <= 0;
         }
     }
 
     /** A worker's share and limits. It accepts only the indexes below {@code acceptedShardCount}. */
-    record Capacity(int weight, int maxShards, int acceptedShardCount) {
+    public record Capacity(int weight, int maxShards, int acceptedShardCount) {
         static Capacity of(JoinShardSetRequest request) {
             return new Capacity(
                     request.hasWeight() ? request.getWeight() : 1,
@@ -41,28 +47,29 @@ final class Worker {
     }
 
     /** Unique in the set. */
-    final long id;
+    public final long id;
 
     /** Empty if the worker has none. */
     final String instanceId;
 
     /** The instance id or, without one, the value. */
-    final ByteString key;
+    public final ByteString key;
 
     /** Breaks ties: the lower number gets the shard. Pseudorandom, and different in each set. */
-    final long preference;
-
-    final WorkerLoads.Total total;
+    public final long preference;
 
     // ShardAssignment changes these.
 
-    Capacity capacity;
-    Availability availability = Availability.UNAVAILABLE;
-    final AssignedShards shards = new AssignedShards();
-    final IntRBTreeSet pinnedShards = new IntRBTreeSet();
+    public Capacity capacity;
+    public Availability availability = Availability.UNAVAILABLE;
+    public final IntSet assignedShards = new IntOpenHashSet(0);
+    public final IntRBTreeSet pinnedShards = new IntRBTreeSet();
 
     /** The shards that have this worker among their {@link Shard#formerWorkers}. */
-    final IntRBTreeSet formerShards = new IntRBTreeSet();
+    public final IntRBTreeSet formerShards = new IntRBTreeSet();
+
+    /** The assigned shards that have a {@link Shard#successorId}. */
+    final IntSet awaitedShards = new IntOpenHashSet(0);
 
     // WorkerTable changes these.
 
@@ -97,14 +104,13 @@ final class Worker {
     /** Ends the phase. */
     LoggedTimers.@Nullable Timer timer;
 
-    Worker(long id, String instanceId, ByteString value, long preference, Capacity capacity, WorkerLoads loads) {
+    Worker(long id, String instanceId, ByteString value, long preference, Capacity capacity) {
         this.id = id;
         this.instanceId = instanceId;
         this.key = toKey(instanceId, value);
         this.value = value;
         this.preference = preference;
         this.capacity = capacity;
-        this.total = loads.addWorker(key);
     }
 
     static ByteString toKey(String instanceId, ByteString value) {
@@ -115,19 +121,20 @@ final class Worker {
         return member == null ? formerIncarnation : member.settings.getIncarnation();
     }
 
-    int getLoad() {
-        return shards.getCount();
+    /** Returns 0 while the worker is absent. */
+    long getMemberId() {
+        return member == null ? 0 : member.settings.getId();
     }
 
-    int getLoadInOtherSets() {
-        return total.shardCount - getLoad();
+    public int getLoad() {
+        return assignedShards.size();
     }
 
-    boolean hasCapacity() {
+    public boolean hasCapacity() {
         return getLoad() < capacity.maxShards();
     }
 
-    boolean accepts(Shard shard) {
+    public boolean accepts(Shard shard) {
         return shard.index < capacity.acceptedShardCount();
     }
 

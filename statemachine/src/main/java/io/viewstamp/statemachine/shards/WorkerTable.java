@@ -58,6 +58,11 @@ final class WorkerTable {
         return workers.values();
     }
 
+    @Nullable
+    Worker findWorker(long id) {
+        return workers.get(id);
+    }
+
     Worker getWorker(long id) {
         return requireNonNull(workers.get(id), () -> "worker_id=" + id + " is unknown");
     }
@@ -139,8 +144,7 @@ final class WorkerTable {
                 settings.getInstanceId(),
                 settings.getValue(),
                 preference,
-                capacity,
-                table.workerLoads);
+                capacity);
         addWorker(worker);
         return worker;
     }
@@ -176,9 +180,7 @@ final class WorkerTable {
         enterPhase(worker, WorkerState.Phase.HEALTHY);
         workers.remove(worker.id);
         workersByInstanceId.remove(worker.instanceId);
-        shardSet.joins.removeWorker(worker);
         shardSet.assignment.removeWorker(worker);
-        table.workerLoads.removeWorker(worker);
         table.budget.addBytes(-ElectionBudget.getEntryBytes(worker.instanceId, worker.value));
         shardSet.markDirty();
     }
@@ -202,7 +204,7 @@ final class WorkerTable {
         table.budget.addBytes(member.settings.getValue().size() - worker.value.size());
         worker.value = member.settings.getValue();
         clearFailures(worker);
-        shardSet.handoffs.markUnsettledShards(worker);
+        shardSet.handoffs.markAwaitedShards(worker);
     }
 
     void markAbsent(Worker worker) {
@@ -301,7 +303,7 @@ final class WorkerTable {
             rememberedWorkers.put(worker.id, worker);
             if (worker.instanceId.isEmpty()) {
                 absentWorkersByValue
-                        .computeIfAbsent(worker.key, _ -> new TreeSet<>(WorkerRanking.BY_PREFERENCE))
+                        .computeIfAbsent(worker.key, _ -> new TreeSet<>(Worker.BY_PREFERENCE))
                         .add(worker);
             }
         } else if (rememberedWorkers.remove(worker.id) != null) {

@@ -1,5 +1,5 @@
 /**
- * Shard sets, their workers and the assignment of shards, entered through
+ * Shard sets, their workers and the recorded assignment of shards, entered through
  * {@link io.viewstamp.statemachine.shards.ShardSets}. Replicated state; runs on the replica's event loop.
  */
 @NullMarked

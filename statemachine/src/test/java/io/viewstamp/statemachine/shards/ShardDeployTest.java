@@ -13,7 +13,6 @@ import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestGroup;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -67,7 +66,7 @@ class ShardDeployTest {
 
     @Test
     void largeChangeTakesSeveralEntriesAndContinuesAfterAFailover() throws IOException {
-        int shardCount = 2 * JoinBatch.MAX_ASSIGNMENTS_PER_ENTRY + 2;
+        int shardCount = 2 * 4096 + 2;
         TestFleet large = new TestFleet(shardCount);
         TestFleet.Member first = large.start(1).getFirst();
 
@@ -75,13 +74,13 @@ class ShardDeployTest {
                         .collect(groupingBy(Grant::getToken, TreeMap::new, counting()))
                         .values())
                 .map(Long::intValue)
-                .containsExactly(JoinBatch.MAX_ASSIGNMENTS_PER_ENTRY, JoinBatch.MAX_ASSIGNMENTS_PER_ENTRY, 2);
+                .containsExactly(4096, 4096, 2);
 
         large.join(large.createJoin("w1"));
         for (int count = 0; count < TestFleet.BATCH_MILLIS && large.grantCount == shardCount; count++) {
             large.runFor(1);
         }
-        assertThat(large.grantCount).isEqualTo(shardCount + JoinBatch.MAX_MOVES_PER_ENTRY);
+        assertThat(large.grantCount).isEqualTo(shardCount + 1024);
 
         large.failOverToRestoredReplica();
         large.runFor(TestFleet.BATCH_MILLIS);
@@ -296,13 +295,11 @@ class ShardDeployTest {
     }
 
     @Test
-    @ExpectedFailure("Only 32 equally loaded workers are compared by their shards in other sets")
     void leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet() {
         assertThat(listOwnersOfTwoSets(100)).doesNotHaveDuplicates();
     }
 
     @Test
-    @ExpectedFailure("Only 32 equally loaded workers are compared by their shards in other sets")
     void leastLoadedOfOneHundredWorkersGetsTheShardAfterSeparateJoins() {
         TestFleet first = new TestFleet(50);
         first.start(100);

@@ -1,5 +1,7 @@
-package io.viewstamp.statemachine.shards;
+package io.viewstamp.statemachine.legacy;
 
+import io.viewstamp.statemachine.shards.Worker;
+import io.viewstamp.statemachine.shards.ManagedShardSet;
 import io.viewstamp.statemachine.format.JoinBatchState;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import java.util.TreeSet;
@@ -29,17 +31,19 @@ final class JoinBatch {
     private static final long CONTINUATION_DELAY_MILLIS = 1;
 
     private final ManagedShardSet shardSet;
+    private final ComputedAssignment assignment;
     private final LoggedTimers timers;
 
     /** The workers of this batch that the set had not known before. */
-    private final TreeSet<Worker> newWorkers = new TreeSet<>(WorkerRanking.BY_PREFERENCE);
+    private final TreeSet<Worker> newWorkers = new TreeSet<>(Worker.BY_PREFERENCE);
 
     private int joinCount;
     private LoggedTimers.@Nullable Timer quietTimer;
     private LoggedTimers.@Nullable Timer assignmentTimer;
     private LoggedTimers.@Nullable Timer balancingTimer;
 
-    JoinBatch(ManagedShardSet shardSet) {
+    JoinBatch(ManagedShardSet shardSet, ComputedAssignment assignment) {
+        this.assignment = assignment;
         this.shardSet = shardSet;
         this.timers = shardSet.table.timers;
     }
@@ -72,7 +76,7 @@ final class JoinBatch {
     /** Runs the steps of the assignment that are not deferred, and restarts the timer of one that reaches its limit. */
     void updateAssignment() {
         if (assignmentTimer == null
-                && shardSet.assignment.assignFreeShards(MAX_ASSIGNMENTS_PER_ENTRY) == MAX_ASSIGNMENTS_PER_ENTRY) {
+                && assignment.assignFreeShards(MAX_ASSIGNMENTS_PER_ENTRY) == MAX_ASSIGNMENTS_PER_ENTRY) {
             assignmentTimer = timers.start(CONTINUATION_DELAY_MILLIS, this::endAssignmentDelay);
         }
         if (assignmentTimer == null && quietTimer == null && !tryCompleteBalancing()) {
@@ -82,11 +86,11 @@ final class JoinBatch {
 
     private boolean tryCompleteBalancing() {
         for (int stepCount = 0; stepCount < MAX_MOVES_PER_ENTRY; stepCount++) {
-            if (!shardSet.assignment.improveBalance()) {
+            if (!assignment.improveBalance()) {
                 if (newWorkers.isEmpty()) {
                     return true;
                 }
-                shardSet.assignment.applyPreference(newWorkers.removeFirst());
+                assignment.applyPreference(newWorkers.removeFirst());
             }
         }
         return false;
@@ -122,6 +126,6 @@ final class JoinBatch {
         quietTimer = timers.restoreTimer(state.getQuietTimer(), this::endBatch);
         assignmentTimer = timers.restoreTimer(state.getAssignmentTimer(), this::endAssignmentDelay);
         balancingTimer = timers.restoreTimer(state.getBalancingTimer(), this::endBatch);
-        state.getNewWorkerIdsList().forEach(id -> newWorkers.add(shardSet.workers.getWorker(id)));
+        state.getNewWorkerIdsList().forEach(id -> newWorkers.add(shardSet.getWorker(id)));
     }
 }

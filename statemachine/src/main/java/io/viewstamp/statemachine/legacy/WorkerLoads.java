@@ -1,5 +1,8 @@
-package io.viewstamp.statemachine.shards;
+package io.viewstamp.statemachine.legacy;
 
+import static java.util.Objects.requireNonNull;
+
+import io.viewstamp.statemachine.shards.Worker;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,14 +17,20 @@ final class WorkerLoads {
 
     private final Map<ByteString, Total> totals = new HashMap<>();
 
-    Total addWorker(ByteString key) {
-        Total total = totals.computeIfAbsent(key, _ -> new Total());
-        total.workerCount++;
-        return total;
+    void addWorker(Worker worker) {
+        totals.computeIfAbsent(worker.key, _ -> new Total()).workerCount++;
+    }
+
+    Total getTotal(Worker worker) {
+        return requireNonNull(totals.get(worker.key));
+    }
+
+    int getLoadInOtherSets(Worker worker) {
+        return getTotal(worker).shardCount - worker.getLoad();
     }
 
     void removeWorker(Worker worker) {
-        if (--worker.total.workerCount == 0) {
+        if (--getTotal(worker).workerCount == 0) {
             totals.remove(worker.key);
         }
     }

@@ -1,12 +1,14 @@
-package io.viewstamp.statemachine.shards;
+package io.viewstamp.statemachine.legacy;
 
 import static java.util.Objects.requireNonNull;
+import io.viewstamp.statemachine.shards.Worker;
+import io.viewstamp.statemachine.shards.Shard;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import io.viewstamp.statemachine.work.ReplayCost;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
@@ -23,15 +25,12 @@ final class WorkerRanking {
     /** How many equally loaded workers are compared by their load in the namespace's other sets. */
     private static final int MAX_COMPARED_TIES = 32;
 
-    static final Comparator<Worker> BY_PREFERENCE =
-            Comparator.<Worker>comparingLong(worker -> worker.preference).thenComparingLong(worker -> worker.id);
-
     private static final Comparator<Worker> BY_RECEIVER_COST = Comparator.<Worker, Worker.Availability>comparing(
                     worker -> worker.availability)
             .thenComparing((first, second) -> compareCosts(first, 1, second, 1));
     private static final Comparator<Worker> BY_DONOR_GAIN = (first, second) -> compareCosts(second, -1, first, -1);
-    private static final Comparator<Worker> RECEIVER_ORDER = BY_RECEIVER_COST.thenComparing(BY_PREFERENCE);
-    private static final Comparator<Worker> DONOR_ORDER = BY_DONOR_GAIN.thenComparing(BY_PREFERENCE.reversed());
+    private static final Comparator<Worker> RECEIVER_ORDER = BY_RECEIVER_COST.thenComparing(Worker.BY_PREFERENCE);
+    private static final Comparator<Worker> DONOR_ORDER = BY_DONOR_GAIN.thenComparing(Worker.BY_PREFERENCE.reversed());
 
     /** The rankings for one accepted shard count. */
     private static final class IndexRange {
@@ -44,15 +43,22 @@ final class WorkerRanking {
         int workerCount;
     }
 
-    private final Set<Worker> workers = new LinkedHashSet<>();
+    private final Map<Worker, AssignedShards> workers = new LinkedHashMap<>();
 
     /** By accepted shard count. Only members that cannot follow a resize need more than one entry. */
     private final TreeMap<Integer, IndexRange> ranges = new TreeMap<>();
 
     private final ReplayCost replayCost;
 
-    WorkerRanking(ReplayCost replayCost) {
+    private final WorkerLoads loads;
+
+    WorkerRanking(ReplayCost replayCost, WorkerLoads loads) {
         this.replayCost = replayCost;
+        this.loads = loads;
+    }
+
+    AssignedShards getShards(Worker worker) {
+        return requireNonNull(workers.get(worker));
     }
 
     private static int compareCosts(Worker first, int firstOffset, Worker second, int secondOffset) {
@@ -67,7 +73,7 @@ final class WorkerRanking {
     }
 
     void addWorker(Worker worker) {
-        workers.add(worker);
+        workers.put(worker, new AssignedShards());
         retainRange(worker.capacity);
         addToRanges(worker);
     }
@@ -90,7 +96,7 @@ final class WorkerRanking {
         IndexRange range = ranges.computeIfAbsent(capacity.acceptedShardCount(), _ -> new IndexRange());
         if (range.workerCount++ == 0) {
             replayCost.chargeScan(workers.size());
-            workers.forEach(worker -> rankInRange(worker, capacity.acceptedShardCount(), range));
+            workers.keySet().forEach(worker -> rankInRange(worker, capacity.acceptedShardCount(), range));
         }
     }
 
@@ -123,14 +129,14 @@ final class WorkerRanking {
         ranges.forEach((acceptedShardCount, range) -> rankInRange(worker, acceptedShardCount, range));
     }
 
-    private static void rankInRange(Worker worker, int acceptedShardCount, IndexRange range) {
+    private void rankInRange(Worker worker, int acceptedShardCount, IndexRange range) {
         if (worker.availability.isAtLeast(Worker.Availability.BACKING_OFF)
                 && worker.hasCapacity()
                 && worker.capacity.acceptedShardCount() == acceptedShardCount) {
             range.receivers.add(worker);
         }
         if (worker.availability.isAtLeast(Worker.Availability.STUCK)
-                && worker.shards.findMovableIndex(acceptedShardCount) != AssignedShards.NONE) {
+                && getShards(worker).findMovableIndex(acceptedShardCount) != AssignedShards.NONE) {
             range.donors.add(worker);
         }
     }
@@ -146,7 +152,7 @@ final class WorkerRanking {
         Worker best = null;
         for (IndexRange range : ranges.tailMap(index, false).values()) {
             replayCost.chargeScan(1);
-            Worker candidate = breakTie(range.receivers, BY_RECEIVER_COST, Worker::getLoadInOtherSets);
+            Worker candidate = breakTie(range.receivers, BY_RECEIVER_COST, loads::getLoadInOtherSets);
             if (candidate != null && (best == null || RECEIVER_ORDER.compare(candidate, best) < 0)) {
                 best = candidate;
             }
@@ -160,7 +166,7 @@ final class WorkerRanking {
         return breakTie(
                 getRange(receiver.capacity.acceptedShardCount()).donors,
                 BY_DONOR_GAIN,
-                worker -> -worker.getLoadInOtherSets());
+                worker -> -loads.getLoadInOtherSets(worker));
     }
 
     /** Returns an available worker that has capacity, and accepts the most indexes. */
@@ -198,10 +204,10 @@ final class WorkerRanking {
         return best.equals(receiver) ? null : best;
     }
 
-    private static @Nullable Worker breakTie(
+    private @Nullable Worker breakTie(
             NavigableSet<Worker> ranked, Comparator<Worker> order, ToIntFunction<Worker> penalty) {
         Worker best = ranked.isEmpty() ? null : ranked.first();
-        if (best == null || best.total.workerCount == 1) {
+        if (best == null || loads.getTotal(best).workerCount == 1) {
             return best;
         }
         int comparedCount = 0;

@@ -1,5 +1,6 @@
-package io.viewstamp.statemachine.shards;
+package io.viewstamp.statemachine.legacy;
 
+import io.viewstamp.statemachine.shards.Shard;
 import io.viewstamp.protocol.Limits;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -29,10 +30,15 @@ final class AssignedShards {
     }
 
     private static int getTier(Shard shard) {
-        if (shard.isFixed()) {
+        if (isFixed(shard)) {
             return shard.isAssignedTo(shard.pinnedWorker) ? PINNED_TIER : MOVED_TIER;
         }
-        return shard.isBorrowed() ? BORROWED_TIER : OWN_TIER;
+        return shard.pinnedWorker != null || !shard.formerWorkers.isEmpty() ? BORROWED_TIER : OWN_TIER;
+    }
+
+    /** Returns true if balancing must not move the shard. */
+    static boolean isFixed(Shard shard) {
+        return shard.isMovedByOperator || shard.isAssignedTo(shard.pinnedWorker);
     }
 
     void add(Shard shard) {
@@ -43,10 +49,6 @@ final class AssignedShards {
         if (!keys.remove(toKey(shard))) {
             throw new IllegalStateException("shard=" + shard.index + " is not stored under key=" + toKey(shard));
         }
-    }
-
-    int getCount() {
-        return keys.size();
     }
 
     int getFirstIndex() {

@@ -1,0 +1,142 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.statemachine.shards.Worker.Availability;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+
+/** Places free shards, and evens out the shard counts per weight. Each move takes logarithmic time. */
+final class CountBalancer {
+    private final Placement placement;
+    private final WorkerOrder order;
+
+    CountBalancer(Placement placement) {
+        this.placement = placement;
+        this.order = placement.order;
+    }
+
+    /** Gives up to {@code maxCount} free shards to the least loaded workers, and returns their number. */
+    int placeFreeShards(int maxCount) {
+        int failedCount = placeShards(placement.failedIndexes, Availability.PROBATION, maxCount);
+        // One shard that fails everywhere makes all workers back off, and must not leave the others unowned.
+        return failedCount + placeShards(placement.freeIndexes, Availability.BACKING_OFF, maxCount - failedCount);
+    }
+
+    /** Starts with the highest indexes, which the fewest workers accept. */
+    private int placeShards(BitSet indexes, Availability minAvailability, int maxCount) {
+        int placedCount = 0;
+        for (int indexLimit : order.getIndexLimits().reversed()) {
+            int index = indexes.previousSetBit(indexLimit - 1);
+            PlannedWorker receiver;
+            while (index >= 0
+                    && placedCount < maxCount
+                    && (receiver = order.findReceiver(index, minAvailability)) != null) {
+                placement.assign(placement.shards.get(index), receiver);
+                placedCount++;
+                index = indexes.previousSetBit(index - 1);
+            }
+        }
+        return placedCount;
+    }
+
+    /**
+     * Makes one move that lowers the cost of the placement, or else the number of free shards. Both are bounded, so
+     * repeated calls end with false.
+     */
+    boolean tryImprove() {
+        for (int indexLimit : order.getIndexLimits()) {
+            PlannedWorker receiver = order.findReceiver(indexLimit - 1, Availability.AVAILABLE);
+            if (receiver != null && tryMoveTo(receiver)) {
+                // The donor may now have capacity for a shard that the receiver does not accept.
+                placeFreeShards(1);
+                return true;
+            }
+        }
+        return tryPlaceThroughChain(placement.freeIndexes) || tryPlaceThroughChain(placement.failedIndexes);
+    }
+
+    /** Moves one shard to {@code receiver} if that lowers the cost. */
+    boolean tryMoveTo(PlannedWorker receiver) {
+        PlannedWorker donor = findBestDonor(receiver);
+        if (donor == null || !receiver.hasCapacity() || WorkerOrder.evaluateMove(donor, receiver) >= 0) {
+            return false;
+        }
+        moveShard(donor, receiver);
+        return true;
+    }
+
+    /**
+     * Gives an idle {@code newWorker} the shard of a worker that is busier in other sets, or less preferred in this one.
+     * Otherwise the workers that started first would own the shards of every small set.
+     */
+    void spreadTo(PlannedWorker newWorker) {
+        PlannedWorker donor = newWorker.shards.getCount() == 0 && newWorker.isAtLeast(Availability.AVAILABLE)
+                ? findBestDonor(newWorker)
+                : null;
+        if (donor != null && WorkerOrder.evaluateMove(donor, newWorker) <= 0) {
+            int excessCount = donor.total.getShardCount() - 1 - newWorker.total.getShardCount();
+            if (excessCount > 0 || (excessCount == 0 && PlannedWorker.BY_PREFERENCE.compare(newWorker, donor) < 0)) {
+                moveShard(donor, newWorker);
+            }
+        }
+    }
+
+    /**
+     * Places the first of {@code indexes}, which only full workers accept, through a chain of workers that each pass a
+     * shard to one with a lower index limit. Moves nothing unless the chain is complete, because balancing would undo it.
+     */
+    private boolean tryPlaceThroughChain(BitSet indexes) {
+        if (indexes.isEmpty() || order.getIndexLimits().higher(indexes.nextSetBit(0)) == null) {
+            return false;
+        }
+        PlannedShard shard = placement.shards.get(indexes.nextSetBit(0));
+        List<PlannedWorker> chain = new ArrayList<>();
+        for (PlannedWorker worker = findChainStart(); worker != null; worker = findNextInChain(worker, shard)) {
+            chain.add(worker);
+            if (worker.accepts(shard)) {
+                for (int position = 1; position < chain.size(); position++) {
+                    moveShard(chain.get(position), chain.get(position - 1));
+                }
+                placement.assign(shard, worker);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the available worker with capacity that has the highest index limit. */
+    private @Nullable PlannedWorker findChainStart() {
+        PlannedWorker receiver = null;
+        for (int indexLimit : order.getIndexLimits()) {
+            PlannedWorker candidate = order.findReceiver(indexLimit - 1, Availability.AVAILABLE);
+            receiver = candidate == null ? receiver : candidate;
+        }
+        return receiver;
+    }
+
+    /** Returns an available donor for {@code receiver} that accepts {@code shard}, or else has the highest index limit. */
+    private @Nullable PlannedWorker findNextInChain(PlannedWorker receiver, PlannedShard shard) {
+        PlannedWorker best = null;
+        for (PlannedWorker donor : order.getDonors(receiver)) {
+            if (donor.isAtLeast(Availability.AVAILABLE)
+                    && donor.getIndexLimit() > (best == null ? receiver : best).getIndexLimit()) {
+                if (donor.accepts(shard)) {
+                    return donor;
+                }
+                best = donor;
+            }
+        }
+        return best;
+    }
+
+    private @Nullable PlannedWorker findBestDonor(PlannedWorker receiver) {
+        NavigableSet<PlannedWorker> donors = order.getDonors(receiver);
+        return donors.isEmpty() ? null : donors.first();
+    }
+
+    private void moveShard(PlannedWorker donor, PlannedWorker receiver) {
+        placement.assign(placement.shards.get(donor.shards.findMovableIndex(receiver.getIndexLimit())), receiver);
+    }
+}

@@ -1,0 +1,189 @@
+package io.viewstamp.statemachine.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
+import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The planner's model of one set: the replicated state plus the planner's own changes, whether or not these are logged
+ * yet. It keeps its indexes consistent, and has no policy.
+ */
+final class Placement {
+    final WorkerOrder order = new WorkerOrder();
+    final List<PlannedShard> shards = new ArrayList<>();
+
+    /** The shards without an assignee, except for those in {@link #failedIndexes}. */
+    final BitSet freeIndexes = new BitSet();
+
+    /** The shards without an assignee whose last grant failed. */
+    final BitSet failedIndexes = new BitSet();
+
+    /** The shards that may need a decision. */
+    final BitSet changedIndexes = new BitSet();
+
+    private final NamespaceLoads loads;
+    private final Long2ObjectOpenHashMap<PlannedWorker> workers = new Long2ObjectOpenHashMap<>();
+
+    /** The latest worker with each key. Earlier ones are usually former processes, and count in no other set. */
+    private final Map<ByteString, PlannedWorker> linkedWorkers = new HashMap<>();
+
+    private int shardCount;
+
+    Placement(NamespaceLoads loads) {
+        this.loads = loads;
+    }
+
+    int getShardCount() {
+        return shardCount;
+    }
+
+    void resize(int newShardCount, int electionCount) {
+        int firstIndex = Math.min(shardCount, newShardCount);
+        int endIndex = Math.max(shardCount, newShardCount);
+        shardCount = newShardCount;
+        while (shards.size() < electionCount) {
+            shards.add(new PlannedShard(shards.size()));
+        }
+        shards.subList(firstIndex, endIndex).forEach(shard -> place(shard, null, List.of()));
+        while (shards.size() > electionCount) {
+            PlannedShard shard = shards.removeLast();
+            setView(shard, ShardView.UNASSIGNED);
+            place(shard, null, List.of());
+            changedIndexes.clear(shard.index);
+        }
+    }
+
+    @Nullable
+    PlannedWorker findWorker(long id) {
+        return workers.get(id);
+    }
+
+    PlannedWorker addWorker(WorkerView view) {
+        PlannedWorker worker = new PlannedWorker(view, order);
+        workers.put(view.id(), worker);
+        order.addWorker(worker);
+        PlannedWorker earlier = linkedWorkers.put(view.key(), worker);
+        if (earlier != null) {
+            loads.unlinkWorker(earlier);
+        }
+        loads.linkWorker(worker);
+        return worker;
+    }
+
+    void setView(PlannedWorker worker, WorkerView view) {
+        if (view.capacity().acceptedShardCount() == worker.getIndexLimit()) {
+            WorkerOrder.invalidate(worker);
+            worker.view = view;
+        } else {
+            order.removeWorker(worker);
+            worker.view = view;
+            order.addWorker(worker);
+        }
+    }
+
+    void removeWorker(PlannedWorker worker) {
+        for (int index : worker.shards.copyIndexes()) {
+            assign(shards.get(index), null);
+        }
+        for (int index : worker.formerIndexes.toIntArray()) {
+            removeFormerWorker(shards.get(index), worker.getId());
+        }
+        if (linkedWorkers.remove(worker.view.key(), worker)) {
+            loads.unlinkWorker(worker);
+        }
+        order.removeWorker(worker);
+        workers.remove(worker.getId());
+    }
+
+    /** Removes the shards of this set from the namespace's loads. */
+    void close() {
+        linkedWorkers.values().forEach(loads::unlinkWorker);
+    }
+
+    /** Replaces the view of {@code shard}. The caller must then call {@link #place}. */
+    void setView(PlannedShard shard, ShardView view) {
+        PlannedWorker formerTarget = findWorker(shard.getTargetId());
+        if (formerTarget != null) {
+            formerTarget.targetedIndexes.remove(shard.index);
+        }
+        shard.view = view;
+        PlannedWorker target = findWorker(shard.getTargetId());
+        if (target != null) {
+            target.targetedIndexes.add(shard.index);
+        }
+    }
+
+    /** Assigns {@code shard} to {@code worker}, or to none. */
+    void assign(PlannedShard shard, @Nullable PlannedWorker worker) {
+        // The entries after that of a returning worker had only borrowed the shard from it.
+        int position = worker == null ? -1 : shard.formerWorkerIds.indexOf(worker.getId());
+        place(
+                shard,
+                worker,
+                position < 0 ? shard.formerWorkerIds : List.copyOf(shard.formerWorkerIds.subList(0, position)));
+    }
+
+    void removeFormerWorker(PlannedShard shard, long workerId) {
+        place(
+                shard,
+                shard.assignee,
+                shard.formerWorkerIds.stream().filter(id -> id != workerId).toList());
+    }
+
+    /** Sets the intended placement of {@code shard}, and updates every index that depends on it or on its view. */
+    void place(PlannedShard shard, @Nullable PlannedWorker assignee, List<Long> formerWorkerIds) {
+        PlannedWorker previous = shard.assignee;
+        setMoveSource(shard, null);
+        if (!formerWorkerIds.equals(shard.formerWorkerIds)) {
+            shard.formerWorkerIds.forEach(id -> getWorker(id).formerIndexes.remove(shard.index));
+            shard.formerWorkerIds = formerWorkerIds;
+            formerWorkerIds.forEach(id -> getWorker(id).formerIndexes.add(shard.index));
+        }
+        shard.assignee = assignee;
+        boolean isUnchanged =
+                previous != null && previous.equals(assignee) && shard.tier == ShardTiers.computeTier(shard);
+        if (previous != null && !isUnchanged) {
+            previous.total.addShards(-1);
+            previous.shards.remove(shard);
+        }
+        if (assignee != null && !isUnchanged) {
+            assignee.total.addShards(1);
+            assignee.shards.add(shard);
+        }
+        if (shard.isFixed() && shard.view.pinnedWorkerId() == 0) {
+            setMoveSource(shard, findWorker(shard.view.moveSourceId()));
+        }
+        boolean isFree = assignee == null && shard.index < shardCount;
+        freeIndexes.set(shard.index, isFree && !shard.view.hasFailed());
+        failedIndexes.set(shard.index, isFree && shard.view.hasFailed());
+        changedIndexes.set(shard.index);
+    }
+
+    private PlannedWorker getWorker(long id) {
+        return requireNonNull(findWorker(id));
+    }
+
+    private static void setMoveSource(PlannedShard shard, @Nullable PlannedWorker source) {
+        countMove(shard, -1);
+        shard.moveSource = source;
+        countMove(shard, 1);
+    }
+
+    private static void countMove(PlannedShard shard, int increment) {
+        if (shard.moveSource != null && shard.assignee != null) {
+            WorkerOrder.invalidate(shard.moveSource);
+            WorkerOrder.invalidate(shard.assignee);
+            shard.moveSource.moveOffset += increment;
+            shard.assignee.moveOffset -= increment;
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.format.ShardDecision;
+import io.viewstamp.statemachine.format.ShardPlan;
+import io.viewstamp.statemachine.format.ShardSetPlan;
+import io.viewstamp.statemachine.log.LogWriter;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.ShardSetObserver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the planners of a namespace for one period as primary, and appends their decisions. It plans at the end of the
+ * event loop iteration in which a set has changed, without waiting for earlier decisions. Its entries are not charged to
+ * the write windows, so they never wait behind the writes of clients.
+ */
+public final class PlanScheduler implements ShardSetObserver {
+    /** The limit on decisions that are logged and not applied, so that no commit occupies an event loop for long. */
+    static final int MAX_PENDING_DECISIONS = 4096;
+
+    private static final int MAX_READ_SHARDS_PER_ROUND = 16_384;
+
+    /** A planned entry, with the planner of each of its sets. */
+    private record PendingPlan(ShardPlan plan, List<SetPlanner> planners, int decisionCount) {}
+
+    private final ServiceContext context;
+    private final NamespaceState state;
+    private final LogWriter log;
+    private final NamespaceLoads loads = new NamespaceLoads();
+    private final Map<ManagedShardSet, SetFollower> followers = new HashMap<>();
+
+    /** The sets with changes that their planner has not seen. */
+    private final SequencedSet<SetFollower> changedSets = new LinkedHashSet<>();
+
+    private final SequencedSet<SetFollower> dueSets = new LinkedHashSet<>();
+
+    /** The sets whose planner waits for a time. */
+    private final SequencedSet<SetFollower> waitingSets = new LinkedHashSet<>();
+
+    private final ArrayDeque<PendingPlan> loggedPlans = new ArrayDeque<>();
+
+    /** The plan that a full log has rejected. No other is made until it is logged. */
+    private @Nullable PendingPlan rejectedPlan;
+
+    private int pendingDecisionCount;
+    private boolean isStarted;
+    private boolean isRoundScheduled;
+    private boolean isStopped;
+
+    public PlanScheduler(ServiceContext context, NamespaceState state, LogWriter log) {
+        this.context = context;
+        this.state = state;
+        this.log = log;
+    }
+
+    @Override
+    public void onSetChanged(ManagedShardSet shardSet) {
+        markChanged(shardSet);
+    }
+
+    @Override
+    public void onWorkerChanged(ManagedShardSet shardSet, long workerId) {
+        markChanged(shardSet).changedWorkerIds.add(workerId);
+    }
+
+    @Override
+    public void onShardChanged(ManagedShardSet shardSet, int index) {
+        markChanged(shardSet).changedIndexes.set(index);
+    }
+
+    @Override
+    public void onSetDropped(ManagedShardSet shardSet) {
+        SetFollower follower = followers.remove(shardSet);
+        if (follower != null) {
+            follower.planner.close();
+            changedSets.remove(follower);
+            dueSets.remove(follower);
+            waitingSets.remove(follower);
+        }
+    }
+
+    private SetFollower markChanged(ManagedShardSet shardSet) {
+        SetFollower follower = followers.computeIfAbsent(shardSet, _ -> new SetFollower(shardSet, loads));
+        changedSets.add(follower);
+        return follower;
+    }
+
+    /** Call this after the last step of each entry that can change a shard set. */
+    public void onApplied(LogEntry entry) {
+        if (entry.hasShardPlan()) {
+            PendingPlan applied = loggedPlans.remove();
+            pendingDecisionCount -= applied.decisionCount();
+            for (int position = 0; position < applied.planners().size(); position++) {
+                applied.plan()
+                        .getShardSets(position)
+                        .getDecisionsList()
+                        .forEach(applied.planners().get(position)::onApplied);
+            }
+        }
+        startIfEnabled();
+        if (hasWork() && !isRoundScheduled) {
+            isRoundScheduled = true;
+            context.runAtIterationEnd(this::runScheduledRound);
+        }
+    }
+
+    public void tick() {
+        startIfEnabled();
+        long nowMillis = getNowMillis();
+        for (SetFollower follower : waitingSets) {
+            if (follower.planner.getNextPlanMillis() <= nowMillis) {
+                dueSets.add(follower);
+            }
+        }
+        if (!isRoundScheduled) {
+            runRound();
+        }
+    }
+
+    public void stop() {
+        isStopped = true;
+        state.shardSets.setObserver(ShardSetObserver.NONE);
+    }
+
+    private void startIfEnabled() {
+        if (!isStarted && state.hasFeatureLevel(FeatureLevel.SHARD_DECISIONS) && !state.isSuspended()) {
+            isStarted = true;
+            state.shardSets.setObserver(this);
+            for (ManagedShardSet shardSet : state.shardSets.getManagedSets()) {
+                markChanged(shardSet).restoreSet(getNowMillis());
+            }
+        }
+    }
+
+    private long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(context.getNanoTime());
+    }
+
+    private boolean hasWork() {
+        return (!changedSets.isEmpty() || !dueSets.isEmpty())
+                && pendingDecisionCount < MAX_PENDING_DECISIONS
+                && rejectedPlan == null;
+    }
+
+    private void runScheduledRound() {
+        isRoundScheduled = false;
+        runRound();
+    }
+
+    private void runRound() {
+        if (isStopped || !state.isActive() || state.isSuspended()) {
+            return;
+        }
+        if (rejectedPlan != null) {
+            submitPlan(rejectedPlan);
+        }
+        if (hasWork() && tryPassChanges(getNowMillis())) {
+            planDueSets(getNowMillis());
+        }
+        if (hasWork()) {
+            isRoundScheduled = true;
+            context.runInNextIteration(this::runScheduledRound);
+        }
+    }
+
+    /** Returns true if every planner has seen all changes. No set is planned before, because each depends on the others. */
+    private boolean tryPassChanges(long nowMillis) {
+        int remainingCount = MAX_READ_SHARDS_PER_ROUND;
+        while (!changedSets.isEmpty() && remainingCount > 0) {
+            SetFollower follower = changedSets.getFirst();
+            remainingCount -= follower.passChanges(nowMillis, remainingCount);
+            if (follower.changedIndexes.isEmpty()) {
+                dueSets.add(changedSets.removeFirst());
+            }
+        }
+        return changedSets.isEmpty();
+    }
+
+    private void planDueSets(long nowMillis) {
+        ShardPlan.Builder plan = ShardPlan.newBuilder();
+        List<SetPlanner> planners = new ArrayList<>();
+        int initialCount = pendingDecisionCount;
+        for (int setCount = dueSets.size(); setCount > 0 && pendingDecisionCount < MAX_PENDING_DECISIONS; setCount--) {
+            SetFollower follower = dueSets.removeFirst();
+            List<ShardDecision> decisions =
+                    follower.planner.plan(nowMillis, MAX_PENDING_DECISIONS - pendingDecisionCount);
+            if (!decisions.isEmpty()) {
+                plan.addShardSets(ShardSetPlan.newBuilder()
+                        .setShardSet(follower.shardSet.name)
+                        .addAllDecisions(decisions));
+                planners.add(follower.planner);
+                pendingDecisionCount += decisions.size();
+            }
+            long nextPlanMillis = follower.planner.getNextPlanMillis();
+            waitingSets.remove(follower);
+            if (nextPlanMillis != SetPlanner.NEVER) {
+                (nextPlanMillis <= nowMillis ? dueSets : waitingSets).add(follower);
+            }
+        }
+        if (!planners.isEmpty()) {
+            submitPlan(new PendingPlan(plan.build(), planners, pendingDecisionCount - initialCount));
+        }
+    }
+
+    private void submitPlan(PendingPlan pending) {
+        boolean isLogged = log.submit(LogEntry.newBuilder().setShardPlan(pending.plan()));
+        rejectedPlan = isLogged ? null : pending;
+        if (isLogged) {
+            loggedPlans.add(pending);
+        }
+    }
+}

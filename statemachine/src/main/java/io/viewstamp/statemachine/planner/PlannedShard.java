@@ -1,0 +1,88 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.statemachine.format.ShardDecision;
+import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A shard in the planner's model: its replicated state, and the placement that the planner intends. */
+final class PlannedShard {
+    final int index;
+    ShardView view = ShardView.UNASSIGNED;
+
+    /** The latest decision, while it is not applied and its token is current. */
+    @Nullable
+    ShardDecision pendingDecision;
+
+    // Placement changes these.
+
+    @Nullable
+    PlannedWorker assignee;
+
+    /** The ids of the workers that had to give the shard up. An earlier one has precedence when they return. */
+    List<Long> formerWorkerIds = List.of();
+
+    /** The tier under which the assignee stores the shard. */
+    int tier;
+
+    /** The worker whose {@link PlannedWorker#moveOffset} counts this shard instead of its assignee. */
+    @Nullable
+    PlannedWorker moveSource;
+
+    PlannedShard(int index) {
+        this.index = index;
+    }
+
+    long getAssigneeId() {
+        return assignee == null ? 0 : assignee.getId();
+    }
+
+    /** Returns the id of the worker on which an operator has put the shard, or 0. */
+    long getTargetId() {
+        return view.pinnedWorkerId() != 0 ? view.pinnedWorkerId() : view.moveTargetId();
+    }
+
+    /** Returns true if balancing must not move the shard. */
+    boolean isFixed() {
+        return assignee != null && assignee.getId() == getTargetId();
+    }
+
+    /** Returns true if the assignee's member owns the shard, and no release is requested or decided. */
+    boolean isSettled() {
+        return view.ownerId() != 0
+                && view.ownerId() == getAssigneeMemberId()
+                && !view.isReleaseRequested()
+                && (pendingDecision == null || !pendingDecision.getRelease());
+    }
+
+    private long getAssigneeMemberId() {
+        return assignee == null ? 0 : assignee.view.memberId();
+    }
+
+    /** Returns the decision that leads from the logged placement to the intended one, or null if they are equal. */
+    @Nullable
+    ShardDecision createDecision() {
+        long memberId = getAssigneeMemberId();
+        boolean isSettled = isSettled();
+        long successorId = isSettled ? 0 : memberId;
+        boolean needsRelease = view.ownerId() != 0 && !isSettled && !view.isReleaseRequested();
+        if (pendingDecision == null
+                && !needsRelease
+                && !view.isDeclined()
+                && view.assigneeId() == getAssigneeId()
+                && view.successorId() == successorId
+                && view.formerWorkerIds().equals(formerWorkerIds)) {
+            return null;
+        }
+        ShardDecision decision = ShardDecision.newBuilder()
+                .setShard(index)
+                .setToken(view.token())
+                .setWorkerId(getAssigneeId())
+                .setMemberId(memberId)
+                .setRelease(needsRelease)
+                .setGrant(successorId != 0)
+                .addAllFormerWorkerIds(formerWorkerIds)
+                .build();
+        return decision.equals(pendingDecision) ? null : decision;
+    }
+}

@@ -1,0 +1,70 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
+import io.viewstamp.statemachine.shards.Worker.Availability;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Comparator;
+
+/** A worker in the planner's model. Call {@link WorkerOrder#invalidate} before any change that can affect its rank. */
+final class PlannedWorker {
+    static final Comparator<PlannedWorker> BY_PREFERENCE = Comparator.<PlannedWorker>comparingLong(
+                    worker -> worker.view.preference())
+            .thenComparingLong(PlannedWorker::getId);
+
+    final WorkerOrder order;
+    final ShardTiers shards = new ShardTiers();
+
+    /** The shards that an operator has pinned or moved to this worker. */
+    final IntSet targetedIndexes = new IntOpenHashSet(0);
+
+    /** The shards that have this worker among their former workers. */
+    final IntSet formerIndexes = new IntOpenHashSet(0);
+
+    WorkerView view;
+    NamespaceLoads.Total total = new NamespaceLoads.Total();
+
+    /** The shards that an operator has moved away, minus those moved here. Balancing does not compensate for them. */
+    int moveOffset;
+
+    boolean isRanked;
+
+    PlannedWorker(WorkerView view, WorkerOrder order) {
+        this.view = view;
+        this.order = order;
+    }
+
+    long getId() {
+        return view.id();
+    }
+
+    /** Returns the load that balancing evens out. */
+    int getLoad() {
+        return shards.getCount() + moveOffset;
+    }
+
+    int getLoadInOtherSets() {
+        return total.getShardCount() - shards.getCount();
+    }
+
+    int getMaxShards() {
+        return view.capacity().maxShards();
+    }
+
+    /** Returns the number of indexes, from 0, that the worker accepts. */
+    int getIndexLimit() {
+        return view.capacity().acceptedShardCount();
+    }
+
+    boolean hasCapacity() {
+        return shards.getCount() < getMaxShards();
+    }
+
+    boolean accepts(PlannedShard shard) {
+        return shard.index < getIndexLimit();
+    }
+
+    boolean isAtLeast(Availability availability) {
+        return view.availability().isAtLeast(availability);
+    }
+}

@@ -1,0 +1,230 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.statemachine.format.ShardDecision;
+import io.viewstamp.statemachine.shards.ShardSetViews.SetView;
+import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
+import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
+import io.viewstamp.statemachine.shards.Worker.Availability;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Turns the changes of one set into decisions. The result is a function of the calls alone: this class reads neither the
+ * state nor a clock. A caller passes the changed views, the set first and the shards last, and then calls {@link #plan}.
+ */
+final class SetPlanner {
+    static final long NEVER = Long.MAX_VALUE;
+
+    /** Also bounds the burst of resignations, in which each released shard waits for those before it. */
+    static final int MAX_MOVES_PER_INTERVAL = 1024;
+
+    private static final long MOVE_INTERVAL_MILLIS = 20;
+
+    /** Bounds the time for which one call occupies the event loop. */
+    private static final int MAX_REVIEWS_PER_CALL = 16_384;
+
+    private final Placement placement;
+    private final PlacementRules rules;
+    private final CountBalancer balancer;
+    private final JoinWindow joins = new JoinWindow();
+
+    /** The shards to which the rules must be applied again. */
+    private final BitSet unreviewedIndexes = new BitSet();
+
+    private final TreeSet<PlannedWorker> changedWorkers = new TreeSet<>(PlannedWorker.BY_PREFERENCE);
+
+    /** The workers that the set had not known before the present join window. */
+    private final TreeSet<PlannedWorker> newWorkers = new TreeSet<>(PlannedWorker.BY_PREFERENCE);
+
+    /** The workers whose probation has just begun. One shard shows whether each has recovered. */
+    private final TreeSet<PlannedWorker> probationWorkers = new TreeSet<>(PlannedWorker.BY_PREFERENCE);
+
+    private int memberCount;
+    private boolean hadNoMember;
+    private long nextMoveMillis = Long.MIN_VALUE;
+    private long nextPlanMillis = NEVER;
+
+    SetPlanner(NamespaceLoads loads) {
+        placement = new Placement(loads);
+        rules = new PlacementRules(placement);
+        balancer = new CountBalancer(placement);
+    }
+
+    void updateSet(SetView view) {
+        hadNoMember = memberCount == 0;
+        memberCount = view.memberCount();
+        placement.resize(view.shardCount(), view.electionCount());
+    }
+
+    /** Adds a worker that had joined before this planner started. */
+    void restoreWorker(WorkerView view) {
+        changedWorkers.add(placement.addWorker(view));
+    }
+
+    /** Defers balancing as after one join, because the previous planner may have had an open join window. */
+    void deferBalancing(long nowMillis) {
+        joins.addJoin(nowMillis, placement.getShardCount(), false);
+    }
+
+    void updateWorker(WorkerView view, long nowMillis) {
+        PlannedWorker worker = placement.findWorker(view.id());
+        if (worker != null && worker.view.equals(view)) {
+            return;
+        }
+        if (view.memberId() != 0 && (worker == null || worker.view.memberId() == 0)) {
+            joins.addJoin(nowMillis, placement.getShardCount(), hadNoMember);
+        }
+        if (worker == null) {
+            worker = placement.addWorker(view);
+            newWorkers.add(worker);
+        } else {
+            if (view.availability() == Availability.PROBATION) {
+                probationWorkers.add(worker);
+            }
+            placement.setView(worker, view);
+        }
+        changedWorkers.add(worker);
+        for (int index : worker.shards.copyIndexes()) {
+            unreviewedIndexes.set(index);
+        }
+        worker.targetedIndexes.forEach(unreviewedIndexes::set);
+        worker.formerIndexes.forEach(unreviewedIndexes::set);
+    }
+
+    void removeWorker(long id) {
+        PlannedWorker worker = placement.findWorker(id);
+        if (worker != null) {
+            changedWorkers.remove(worker);
+            newWorkers.remove(worker);
+            probationWorkers.remove(worker);
+            placement.removeWorker(worker);
+        }
+    }
+
+    /** Adopts the replicated placement of a shard, unless a pending decision is about to replace it. */
+    void updateShard(int index, ShardView view) {
+        PlannedShard shard = placement.shards.get(index);
+        PlannedWorker formerTarget = placement.findWorker(shard.getTargetId());
+        if (formerTarget != null
+                && (view.pinnedWorkerId() != shard.view.pinnedWorkerId()
+                        || view.moveTargetId() != shard.view.moveTargetId())
+                && formerTarget.targetedIndexes.size() > formerTarget.getMaxShards()) {
+            // Another shard may be waiting for the capacity that this one had.
+            formerTarget.targetedIndexes.forEach(unreviewedIndexes::set);
+        }
+        placement.setView(shard, view);
+        if (shard.pendingDecision != null && shard.pendingDecision.getToken() == view.token()) {
+            placement.place(shard, shard.assignee, shard.formerWorkerIds);
+        } else {
+            shard.pendingDecision = null;
+            placement.place(shard, placement.findWorker(view.assigneeId()), view.formerWorkerIds());
+        }
+        if (shard.assignee != null && shard.assignee.shards.getCount() > shard.assignee.getMaxShards()) {
+            changedWorkers.add(shard.assignee);
+        }
+        unreviewedIndexes.set(index);
+    }
+
+    /** Reports that the entry with {@code decision} was applied. {@link #updateShard} follows with its outcome. */
+    void onApplied(ShardDecision decision) {
+        if (decision.getShard() < placement.shards.size()) {
+            PlannedShard shard = placement.shards.get(decision.getShard());
+            if (decision.equals(shard.pendingDecision)) {
+                shard.pendingDecision = null;
+            }
+        }
+    }
+
+    /** Returns at most {@code maxCount} decisions, which the caller must log in order. */
+    List<ShardDecision> plan(long nowMillis, int maxCount) {
+        nextPlanMillis = nowMillis;
+        if (!tryReviewChanges()) {
+            return List.of();
+        }
+        boolean hasPlaceableShards =
+                !joins.delaysPlacement(nowMillis) && balancer.placeFreeShards(maxCount) == maxCount;
+        List<ShardDecision> decisions = new ArrayList<>();
+        if (!hasPlaceableShards) {
+            probationWorkers.stream()
+                    .filter(worker -> worker.view.availability() == Availability.PROBATION)
+                    .forEach(balancer::tryMoveTo);
+            probationWorkers.clear();
+            if (placement.changedIndexes.cardinality() <= maxCount) {
+                nextPlanMillis = balanceCounts(nowMillis);
+            }
+        }
+        BitSet changedIndexes = placement.changedIndexes;
+        for (int index = changedIndexes.nextSetBit(0);
+                index >= 0 && decisions.size() < maxCount;
+                index = changedIndexes.nextSetBit(index + 1)) {
+            PlannedShard shard = placement.shards.get(index);
+            // A free shard that a later call places needs only one decision.
+            if (!hasPlaceableShards || shard.assignee != null) {
+                addDecision(shard, decisions);
+            }
+        }
+        if (!changedIndexes.isEmpty()) {
+            nextPlanMillis = nowMillis;
+        }
+        return decisions;
+    }
+
+    /** Returns when {@link #plan} must be called again if no view changes, or {@link #NEVER}. */
+    long getNextPlanMillis() {
+        return nextPlanMillis;
+    }
+
+    void close() {
+        placement.close();
+    }
+
+    private boolean tryReviewChanges() {
+        int index = -1;
+        for (int count = 0; count < MAX_REVIEWS_PER_CALL && !unreviewedIndexes.isEmpty(); count++) {
+            index = unreviewedIndexes.nextSetBit(index + 1);
+            unreviewedIndexes.clear(index);
+            if (index < placement.getShardCount()) {
+                rules.reviewShard(placement.shards.get(index));
+            } else if (index < placement.shards.size()) {
+                placement.place(placement.shards.get(index), null, List.of());
+            }
+        }
+        if (!unreviewedIndexes.isEmpty()) {
+            return false;
+        }
+        changedWorkers.forEach(rules::enforceMaximum);
+        changedWorkers.clear();
+        return true;
+    }
+
+    /** Makes the balancing moves that are due, and returns the time of the next ones. */
+    private long balanceCounts(long nowMillis) {
+        if (joins.isOpen(nowMillis)) {
+            return joins.getNextChangeMillis(nowMillis);
+        }
+        if (nowMillis < nextMoveMillis) {
+            return nextMoveMillis;
+        }
+        for (int stepCount = 0; stepCount < MAX_MOVES_PER_INTERVAL; stepCount++) {
+            if (!balancer.tryImprove()) {
+                if (newWorkers.isEmpty()) {
+                    return NEVER;
+                }
+                balancer.spreadTo(newWorkers.removeFirst());
+            }
+        }
+        nextMoveMillis = nowMillis + MOVE_INTERVAL_MILLIS;
+        return nextMoveMillis;
+    }
+
+    private void addDecision(PlannedShard shard, List<ShardDecision> decisions) {
+        placement.changedIndexes.clear(shard.index);
+        ShardDecision decision = shard.createDecision();
+        if (decision != null) {
+            shard.pendingDecision = decision;
+            decisions.add(decision);
+        }
+    }
+}
