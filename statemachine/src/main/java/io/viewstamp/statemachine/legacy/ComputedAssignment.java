@@ -121,6 +121,11 @@ public final class ComputedAssignment extends ShardAssignment {
     }
 
     @Override
+    protected void encodeShard(Shard shard, ShardState.Builder state) {
+        state.setMovedByOperator(shard.isMovedByOperator);
+    }
+
+    @Override
     protected void restoreShard(Shard shard, ShardState state) {
         if (state.getMovedByOperator()) {
             markMovedByOperator(shard);

@@ -91,8 +91,8 @@ final class Placement {
     }
 
     void removeWorker(PlannedWorker worker) {
-        for (int index : worker.shards.copyIndexes()) {
-            assign(shards.get(index), null);
+        while (worker.shards.getCount() > 0) {
+            assign(shards.get(worker.shards.findFirstIndex()), null);
         }
         for (int index : worker.formerIndexes.toIntArray()) {
             removeFormerWorker(shards.get(index), worker.getId());
@@ -159,8 +159,8 @@ final class Placement {
             assignee.total.addShards(1);
             assignee.shards.add(shard);
         }
-        if (shard.isFixed() && shard.view.pinnedWorkerId() == 0) {
-            setMoveSource(shard, findWorker(shard.view.moveSourceId()));
+        if (shard.isFixed()) {
+            setMoveSource(shard, findWorker(shard.view.request().moveSourceId()));
         }
         boolean isFree = assignee == null && shard.index < shardCount;
         freeIndexes.set(shard.index, isFree && !shard.view.hasFailed());

@@ -32,7 +32,7 @@ final class PlacementRules {
 
     void enforceMaximum(PlannedWorker worker) {
         while (worker.shards.getCount() > worker.getMaxShards()) {
-            placement.assign(placement.shards.get(worker.shards.getFirstIndex()), null);
+            placement.assign(placement.shards.get(worker.shards.findFirstIndex()), null);
         }
     }
 
@@ -66,7 +66,7 @@ final class PlacementRules {
             return;
         }
         int precedingCount =
-                shard.view.pinnedWorkerId() != 0 ? target.shards.getPinnedCount() : target.shards.getFixedCount();
+                shard.view.request().isPinned() ? target.shards.countPinnedShards() : target.shards.countFixedShards();
         if (precedingCount < target.getMaxShards()) {
             placement.assign(shard, target);
             enforceMaximum(target);

@@ -39,7 +39,7 @@ final class PlannedShard {
 
     /** Returns the id of the worker on which an operator has put the shard, or 0. */
     long getTargetId() {
-        return view.pinnedWorkerId() != 0 ? view.pinnedWorkerId() : view.moveTargetId();
+        return view.request().targetId();
     }
 
     /** Returns true if balancing must not move the shard. */

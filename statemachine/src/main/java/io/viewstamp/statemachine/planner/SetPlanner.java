@@ -86,9 +86,7 @@ final class SetPlanner {
             placement.setView(worker, view);
         }
         changedWorkers.add(worker);
-        for (int index : worker.shards.copyIndexes()) {
-            unreviewedIndexes.set(index);
-        }
+        worker.shards.forEachIndex(unreviewedIndexes::set);
         worker.targetedIndexes.forEach(unreviewedIndexes::set);
         worker.formerIndexes.forEach(unreviewedIndexes::set);
     }
@@ -108,8 +106,7 @@ final class SetPlanner {
         PlannedShard shard = placement.shards.get(index);
         PlannedWorker formerTarget = placement.findWorker(shard.getTargetId());
         if (formerTarget != null
-                && (view.pinnedWorkerId() != shard.view.pinnedWorkerId()
-                        || view.moveTargetId() != shard.view.moveTargetId())
+                && !view.request().equals(shard.view.request())
                 && formerTarget.targetedIndexes.size() > formerTarget.getMaxShards()) {
             // Another shard may be waiting for the capacity that this one had.
             formerTarget.targetedIndexes.forEach(unreviewedIndexes::set);
@@ -181,9 +178,9 @@ final class SetPlanner {
     }
 
     private boolean tryReviewChanges() {
-        int index = -1;
+        int index = unreviewedIndexes.length();
         for (int count = 0; count < MAX_REVIEWS_PER_CALL && !unreviewedIndexes.isEmpty(); count++) {
-            index = unreviewedIndexes.nextSetBit(index + 1);
+            index = unreviewedIndexes.previousSetBit(index - 1);
             unreviewedIndexes.clear(index);
             if (index < placement.getShardCount()) {
                 rules.reviewShard(placement.shards.get(index));

@@ -1,7 +1,9 @@
 package io.viewstamp.statemachine.planner;
 
-import io.viewstamp.protocol.Limits;
-import java.util.TreeSet;
+import it.unimi.dsi.fastutil.chars.CharArrayList;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes of a worker's shards, in the order in which it gives them up: borrowed ones, its own, those that an
@@ -10,21 +12,22 @@ import java.util.TreeSet;
 final class ShardTiers {
     static final int NONE = -1;
 
+    // A settled shard is one tier above the constant of its kind.
     private static final int BORROWED = 0;
     private static final int OWN = 2;
     private static final int MOVED = 4;
     private static final int PINNED = 6;
+    private static final int TIER_COUNT = 8;
 
-    /** Each key is {@code tier * MAX_SHARD_COUNT + index}. A settled shard is one tier above the constant of its kind. */
-    private final TreeSet<Integer> keys = new TreeSet<>();
+    /** Sorted indexes, which fit into 16 bits; null for an empty tier. A tree would take 56 bytes per shard instead of 2. */
+    private final @Nullable CharArrayList[] tiers = new CharArrayList[TIER_COUNT];
 
-    private int fixedCount;
-    private int pinnedCount;
+    private int count;
 
     static int computeTier(PlannedShard shard) {
         int kind;
         if (shard.isFixed()) {
-            kind = shard.view.pinnedWorkerId() != 0 ? PINNED : MOVED;
+            kind = shard.view.request().isPinned() ? PINNED : MOVED;
         } else {
             kind = shard.getTargetId() != 0 || !shard.formerWorkerIds.isEmpty() ? BORROWED : OWN;
         }
@@ -33,52 +36,77 @@ final class ShardTiers {
 
     void add(PlannedShard shard) {
         shard.tier = computeTier(shard);
-        keys.add(shard.tier * Limits.MAX_SHARD_COUNT + shard.index);
-        countTier(shard.tier, 1);
+        CharArrayList indexes = tiers[shard.tier];
+        if (indexes == null) {
+            indexes = new CharArrayList(1);
+            tiers[shard.tier] = indexes;
+        }
+        indexes.add(-searchIndex(indexes, shard.index) - 1, (char) shard.index);
+        count++;
     }
 
     void remove(PlannedShard shard) {
-        if (!keys.remove(shard.tier * Limits.MAX_SHARD_COUNT + shard.index)) {
+        CharArrayList indexes = tiers[shard.tier];
+        if (indexes == null) {
             throw new IllegalStateException("shard=" + shard.index + " is not stored in tier=" + shard.tier);
         }
-        countTier(shard.tier, -1);
+        indexes.removeChar(searchIndex(indexes, shard.index));
+        tiers[shard.tier] = indexes.isEmpty() ? null : indexes;
+        count--;
     }
 
-    private void countTier(int tier, int increment) {
-        fixedCount += tier >= MOVED ? increment : 0;
-        pinnedCount += tier >= PINNED ? increment : 0;
+    /** Has the result of {@link Arrays#binarySearch(char[], char)}. */
+    private static int searchIndex(CharArrayList indexes, int index) {
+        return Arrays.binarySearch(indexes.elements(), 0, indexes.size(), (char) index);
     }
 
     int getCount() {
-        return keys.size();
+        return count;
     }
 
     /** Returns the number of moved and pinned shards. */
-    int getFixedCount() {
-        return fixedCount;
+    int countFixedShards() {
+        return countShardsFrom(MOVED);
     }
 
-    int getPinnedCount() {
-        return pinnedCount;
+    int countPinnedShards() {
+        return countShardsFrom(PINNED);
     }
 
-    int getFirstIndex() {
-        return keys.first() % Limits.MAX_SHARD_COUNT;
+    private int countShardsFrom(int firstTier) {
+        return Arrays.stream(tiers, firstTier, TIER_COUNT)
+                .mapToInt(indexes -> indexes == null ? 0 : indexes.size())
+                .sum();
     }
 
-    /** Returns the index below {@code indexLimit} that balancing takes first, or {@link #NONE}. */
-    int findMovableIndex(int indexLimit) {
-        for (int tier = BORROWED; tier < MOVED; tier++) {
-            int tierStart = tier * Limits.MAX_SHARD_COUNT;
-            Integer key = keys.lower(tierStart + indexLimit);
-            if (key != null && key >= tierStart) {
-                return key - tierStart;
+    /** Returns the index that the worker gives up first, or {@link #NONE} if it has no shard. */
+    int findFirstIndex() {
+        for (CharArrayList indexes : tiers) {
+            if (indexes != null) {
+                return indexes.getChar(0);
             }
         }
         return NONE;
     }
 
-    int[] copyIndexes() {
-        return keys.stream().mapToInt(key -> key % Limits.MAX_SHARD_COUNT).toArray();
+    /** Returns the index below {@code indexLimit} that balancing takes first, or {@link #NONE}. */
+    int findMovableIndex(int indexLimit) {
+        for (int tier = BORROWED; tier < MOVED; tier++) {
+            CharArrayList indexes = tiers[tier];
+            if (indexes != null && indexes.getChar(0) < indexLimit) {
+                int position = searchIndex(indexes, indexLimit - 1);
+                return indexes.getChar(position >= 0 ? position : -position - 2);
+            }
+        }
+        return NONE;
+    }
+
+    /** Passes each index to {@code action}, which must not change this object. */
+    void forEachIndex(IntConsumer action) {
+        for (CharArrayList indexes : tiers) {
+            for (int position = 0; indexes != null && position < indexes.size(); position++) {
+                action.accept(indexes.getChar(position));
+            }
+        }
     }
 }

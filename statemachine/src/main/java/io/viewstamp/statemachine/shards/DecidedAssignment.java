@@ -1,10 +1,11 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.shards.ShardSetViews.OperatorRequest;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.ShardDecision;
 import io.viewstamp.statemachine.format.ShardState;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * requires a decision.
  */
 final class DecidedAssignment extends ShardAssignment {
-    /** The shards that have a {@link Shard#moveTargetId}. */
-    private final IntSet movedIndexes = new IntOpenHashSet(0);
+    /** The moves without a pin, by shard index. */
+    private final Int2ObjectMap<OperatorRequest> moves = new Int2ObjectOpenHashMap<>(0);
 
     DecidedAssignment(ManagedShardSet shardSet) {
         super(shardSet);
@@ -197,8 +198,8 @@ final class DecidedAssignment extends ShardAssignment {
         if (isPinning) {
             setPinnedWorker(shard, worker);
             setMove(shard, 0, 0);
-        } else if (shard.moveTargetId != 0) {
-            setMove(shard, worker.id, shard.moveSourceId);
+        } else if (moves.containsKey(shard.index)) {
+            setMove(shard, worker.id, moves.get(shard.index).moveSourceId());
         } else {
             setMove(shard, worker.id, shard.assignee == null ? 0 : shard.assignee.id);
         }
@@ -206,20 +207,33 @@ final class DecidedAssignment extends ShardAssignment {
 
     @Override
     protected void clearOperatorMoves() {
-        forEachShard(movedIndexes.toIntArray(), shard -> {
+        forEachShard(moves.keySet().toIntArray(), shard -> {
             setMove(shard, 0, 0);
             markShard(shard);
         });
     }
 
     private void setMove(Shard shard, long targetId, long sourceId) {
-        shard.moveTargetId = targetId;
-        shard.moveSourceId = sourceId;
         if (targetId == 0) {
-            movedIndexes.remove(shard.index);
+            moves.remove(shard.index);
         } else {
-            movedIndexes.add(shard.index);
+            moves.put(shard.index, new OperatorRequest(targetId, false, sourceId));
         }
+    }
+
+    OperatorRequest getOperatorRequest(Shard shard) {
+        return shard.pinnedWorker != null
+                ? new OperatorRequest(shard.pinnedWorker.id, true, 0)
+                : moves.getOrDefault(shard.index, OperatorRequest.NONE);
+    }
+
+    @Override
+    protected void encodeShard(Shard shard, ShardState.Builder state) {
+        OperatorRequest move = moves.getOrDefault(shard.index, OperatorRequest.NONE);
+        state.setSuccessorId(shard.successorId)
+                .setDeclined(shard.isDeclined)
+                .setMoveTargetId(move.targetId())
+                .setMoveSourceId(move.moveSourceId());
     }
 
     @Override

@@ -24,7 +24,7 @@ public final class Shard {
     /** Below feature level 4: the assignee's member owns the shard and has not been asked to release it. */
     public boolean isSettled;
 
-    /** Below feature level 4, in place of {@link #moveTargetId}. */
+    /** Below feature level 4: an operator has moved the shard to its assignee. */
     public boolean isMovedByOperator;
 
     /** The shard has had no assignee since one failed to acquire it. */
@@ -35,12 +35,6 @@ public final class Shard {
 
     /** The assignee has declined the shard, and no decision has followed. */
     boolean isDeclined;
-
-    /** The id of the worker to which an operator has moved the shard without a pin, or 0. */
-    long moveTargetId;
-
-    /** The id of the assignee before that move, or 0. */
-    long moveSourceId;
 
     // ShardHandoffs changes these.
 

@@ -87,6 +87,9 @@ public abstract class ShardAssignment {
     /** Reports that the member of the assignee has resigned {@code shard}, other than after a failure. */
     protected abstract void onResigned(Shard shard, boolean isStuck, boolean isDeclined);
 
+    /** Sets the fields of {@code state} that depend on the feature level. */
+    protected abstract void encodeShard(Shard shard, ShardState.Builder state);
+
     /** Restores the fields of {@code state} that depend on the feature level, after the assignee. */
     protected abstract void restoreShard(Shard shard, ShardState state);
 

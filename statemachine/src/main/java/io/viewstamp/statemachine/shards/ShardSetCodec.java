@@ -28,7 +28,7 @@ final class ShardSetCodec {
         }
         shardSet.workers.getWorkers().forEach(worker -> state.addWorkers(encodeWorker(worker)));
         shardSet.getMembers().forEach(member -> state.addMembers(encodeMember(member)));
-        shardSet.assignment.shards.forEach(shard -> state.addShards(encodeShard(shard)));
+        shardSet.assignment.shards.forEach(shard -> state.addShards(encodeShard(shardSet, shard)));
         return state.build();
     }
 
@@ -64,15 +64,14 @@ final class ShardSetCodec {
                 .setTimedOutRelease(member.hasTimedOutRelease);
     }
 
-    private static ShardState.Builder encodeShard(Shard shard) {
+    private static ShardState.Builder encodeShard(ManagedShardSet shardSet, Shard shard) {
         ShardState.Builder state = ShardState.newBuilder()
                 .setAssigneeId(getId(shard.assignee))
                 .setPinnedWorkerId(getId(shard.pinnedWorker))
-                .setMovedByOperator(shard.isMovedByOperator)
                 .setFailed(shard.hasFailed)
-.setSuccessorId(shard.successorId).setDeclined(shard.isDeclined).setMoveTargetId(shard.moveTargetId).setMoveSourceId(shard.moveSourceId)
                 .setFailureCount(shard.failureCount)
                 .setPhase(shard.phase);
+        shardSet.assignment.encodeShard(shard, state);
         shard.formerWorkers.forEach(worker -> state.addFormerWorkerIds(worker.id));
         return shard.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(shard.timer));
     }

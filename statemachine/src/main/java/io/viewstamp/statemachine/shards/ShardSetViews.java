@@ -24,6 +24,15 @@ public final class ShardSetViews {
             Worker.Capacity capacity,
             Worker.Availability availability) {}
 
+    /**
+     * The worker to which an operator has pinned or moved a shard.
+     *
+     * @param moveSourceId the assignee before a move without a pin
+     */
+    public record OperatorRequest(long targetId, boolean isPinned, long moveSourceId) {
+        public static final OperatorRequest NONE = new OperatorRequest(0, false, 0);
+    }
+
     /** See the fields of {@link Shard}. {@code ownerId} and {@code successorId} are member ids, the others worker ids. */
     public record ShardView(
             long token,
@@ -32,12 +41,10 @@ public final class ShardSetViews {
             long assigneeId,
             long successorId,
             List<Long> formerWorkerIds,
-            long pinnedWorkerId,
-            long moveTargetId,
-            long moveSourceId,
+            OperatorRequest request,
             boolean hasFailed,
             boolean isDeclined) {
-        public static final ShardView UNASSIGNED = new ShardView(0, 0, false, 0, 0, List.of(), 0, 0, 0, false, false);
+        public static final ShardView UNASSIGNED = new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false);
     }
 
     private ShardSetViews() {}
@@ -78,9 +85,7 @@ public final class ShardSetViews {
                 shard.formerWorkers.isEmpty()
                         ? List.of()
                         : shard.formerWorkers.stream().map(worker -> worker.id).toList(),
-                shard.pinnedWorker == null ? 0 : shard.pinnedWorker.id,
-                shard.moveTargetId,
-                shard.moveSourceId,
+((DecidedAssignment) shardSet.assignment).getOperatorRequest(shard),
                 shard.hasFailed,
                 shard.isDeclined);
     }

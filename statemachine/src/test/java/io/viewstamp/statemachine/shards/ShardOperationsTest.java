@@ -106,12 +106,31 @@ class ShardOperationsTest {
     }
 
     @Test
-    void movedShardStaysAndAnotherRestoresTheBalance() {
-        int shard = fleet.start(2).getFirst().getShards().getLast();
-        assertThat(fleet.countGrants(() -> fleet.manage(createMove(shard, "w1", false))))
-                .isEqualTo(2);
-        assertThat(fleet.getOwners()).containsEntry(shard, "w1");
-        assertThat(fleet.getLoads()).containsExactly(6, 6);
+    void movedShardsAreNotCompensatedUntilTheWorkersChange() throws IOException {
+        List<Integer> shards = fleet.start(2).getFirst().getShards().subList(0, 3);
+        assertThat(fleet.countGrants(() -> shards.forEach(shard -> fleet.manage(createMove(shard, "w1", false)))))
+                .isEqualTo(3);
+        assertThat(shards).allMatch(shard -> "w1".equals(fleet.getOwners().get(shard)));
+
+        fleet.failOverToRestoredReplica();
+        assertThat(fleet.countGrants(() -> {})).isZero();
+        assertThat(fleet.getLoads()).containsExactly(3, 9);
+
+        fleet.countGrants(() -> fleet.join(fleet.createJoin("w2")));
+        assertThat(fleet.getLoads()).containsExactly(4, 4, 4);
+    }
+
+    @Test
+    void pinDisplacesAnUnpinnedShardButNoPinnedOne() {
+        fleet.shardCount = 2;
+        List<TestFleet.Member> members = fleet.start(2, id -> fleet.createJoin(id).setMaxShards(1));
+        int first = members.getFirst().getShards().getFirst();
+        int second = members.getLast().getShards().getFirst();
+
+        fleet.manage(createMove(first, "w1", true));
+
+        assertThat(fleet.getOwners()).isEqualTo(Map.of(first, "w1", second, "w0"));
+        assertRefused("max_shards=1", () -> fleet.tryManage(createMove(second, "w1", true)));
     }
 
     @Test
@@ -227,7 +246,7 @@ class ShardOperationsTest {
         assertRefused("worker=nobody", () -> fleet.tryManage(request -> request.setEvict("nobody")));
         assertRefused("matches 2 workers", () -> fleet.tryManage(request -> request.setDrain("twin")));
         assertRefused("state=DRAINED", () -> fleet.tryManage(createMove(1, "w1", false)));
-        assertRefused("max_shards=1", () -> fleet.tryManage(createMove(0, "full", true)));
+        assertRefused("max_shards=1", () -> fleet.tryManage(createMove(0, "full", false)));
         assertRefused("pinned to worker=w0", () -> fleet.tryManage(createMove(0, Long.toString(sessionId), false)));
     }
 

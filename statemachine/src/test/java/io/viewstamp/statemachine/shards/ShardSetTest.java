@@ -166,7 +166,9 @@ class ShardSetTest {
         group.restoreBackup();
         ShardSetInfo before = group.getShardSet(NAME);
         long ownerId = before.getShards(0).getSessionId();
-        long revision = group.execute(closeSession(ownerId)).getRevision();
+        long closeRevision = group.execute(closeSession(ownerId)).getRevision();
+        // With a planner, the grants are the entry after the close.
+        long revision = batchMillis == 0 ? closeRevision : closeRevision + 1;
         assertEvenSpread();
         assertThat(group.getShardSet(NAME).getShardsList().stream()
                         .filter(shard -> shard.getToken() == revision)
