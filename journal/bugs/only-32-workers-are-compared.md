@@ -16,4 +16,5 @@ so snapshots are unchanged. Two look-ups keep the limit: that of a donor for a w
 A first version made a rolling deploy of 9,000 workers in `ShardDeployTest` take 9-12 s instead of 1 s, so no list is built if the preferred receiver has no shard in another set.
 Workers that share several sets still cost one scan per entry that moved a shard.
 
-**Still open.** In `ShardDeployTest`, `leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet` and `leastLoadedOfOneHundredWorkersGetsTheShardAfterSeparateJoins` are expected failures.
+**Fix.** The [planner](../decisions/shard-planner.md) of feature level 4 sorts by the load in other sets. A move only removes its worker from the rankings of its sets, and each set inserts it again at its own next query.
+In `ShardDeployTest`, `leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet` and `leastLoadedOfOneHundredWorkersGetsTheShardAfterSeparateJoins` were expected failures until then.

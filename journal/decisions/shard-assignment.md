@@ -44,3 +44,5 @@ workers, for two replicas and the test's clients, on a busy machine. The one ent
 **Defects that the property test found.** A restored replica computed its workers' availability before it had counted
 their stuck shards, and diverged: 21 of 40 seeds. A successor with a larger capacity did not get its pinned shards back:
 5 of 4,000 seeds (`-Dviewstamp.seedCount=4000`).
+
+This is the algorithm of feature levels 2 and 3, now `legacy.ComputedAssignment`. [shard-planner.md](shard-planner.md) describes its successor.

@@ -8,6 +8,7 @@ import static io.viewstamp.statemachine.Requests.toSessionRef;
 import static io.viewstamp.statemachine.Requests.watchGrants;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import java.util.SplittableRandom;
 
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
@@ -212,11 +213,26 @@ public final class TestFleet {
         return start(count, this::createJoin);
     }
 
+    public Command.Builder createCommand(UnaryOperator<ManageShardSetRequest.Builder> action) {
+        return Command.newBuilder()
+                .setManageShardSet(action.apply(ManageShardSetRequest.newBuilder().setShardSet(name)));
+    }
+
     public Failure tryManage(UnaryOperator<ManageShardSetRequest.Builder> action) {
-        return group.call(write(Command.newBuilder()
-                        .setManageShardSet(
-                                action.apply(ManageShardSetRequest.newBuilder().setShardSet(name)))))
-                .getFailure();
+        return group.call(write(createCommand(action))).getFailure();
+    }
+
+    /** Returns a random command, other than an eviction, for the workers w0 to w7. */
+    public static UnaryOperator<ManageShardSetRequest.Builder> drawOperatorAction(SplittableRandom random, int shardCount) {
+        String worker = "w" + random.nextInt(8);
+        int shard = random.nextInt(shardCount);
+        return switch (random.nextInt(8)) {
+            case 0 -> request -> request.setResize(random.nextInt(1, 40));
+            case 1 -> request -> request.setDrain(worker);
+            case 2, 3 -> request -> request.setResume(worker);
+            case 4 -> request -> request.setUnpin(shard);
+            default -> createMove(shard, worker, random.nextBoolean());
+        };
     }
 
     public void manage(UnaryOperator<ManageShardSetRequest.Builder> action) {

@@ -47,6 +47,7 @@ public final class TestGroup implements ServiceContext {
     public long confirmationCount;
     public long nowMillis = -123_456;
     public boolean isLogFull;
+    public boolean areWritesThrottled;
     public boolean mayRenewalsBeWaiting;
     public HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
     public long groupId;
@@ -68,8 +69,12 @@ public final class TestGroup implements ServiceContext {
     }
 
     public static TestGroup createActiveAtInitialLevel() {
+        return createActiveAtLevel(FeatureLevel.INITIAL);
+    }
+
+    public static TestGroup createActiveAtLevel(int featureLevel) {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = FeatureLevel.INITIAL;
+        group.supportedFeatureLevel = featureLevel;
         group.execute(activate(1, 0, 0));
         return group;
     }
@@ -155,7 +160,7 @@ public final class TestGroup implements ServiceContext {
     @Override
     public boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
         lastWriteCostBytes = costBytes;
-        return true;
+        return !areWritesThrottled;
     }
 
     @Override
@@ -192,10 +197,15 @@ public final class TestGroup implements ServiceContext {
     /** Commits without ending the iteration of the event loop. */
     public void applyEntries() {
         while (!uncommitted.isEmpty()) {
-            byte[] command = uncommitted.remove();
-            primary.apply(++commitNumber, command);
-            backup.apply(commitNumber, command);
+            applyNextEntry();
         }
+    }
+
+    /** Commits only the oldest entry, without ending the iteration of the event loop. */
+    public void applyNextEntry() {
+        byte[] command = uncommitted.remove();
+        primary.apply(++commitNumber, command);
+        backup.apply(commitNumber, command);
     }
 
     public void runConfirmations() {

@@ -1,6 +1,8 @@
 package io.viewstamp.statemachine.shards;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static io.viewstamp.statemachine.ShardAssertions.assertBalanced;
+import io.viewstamp.protocol.FeatureLevel;
 
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ShardResignReason;
@@ -54,7 +56,7 @@ class ShardAssignmentPropertyTest {
                 assertThat(fleet.grantCount - initialGrantCount)
                         .isEqualTo(fleet.getOwners().size() - otherOwners.size());
             }
-            assertBalanced(fleet);
+            assertBalanced(fleet.getInfo());
         }
     }
 
@@ -62,10 +64,14 @@ class ShardAssignmentPropertyTest {
     @MethodSource("listSeeds")
     void anySequenceOfEventsConvergesOnEqualReplicas(int seed) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
-        TestGroup group = TestGroup.createActive();
+        TestGroup group = TestGroup.createActiveAtLevel(seed % 2 == 0 ? FeatureLevel.CURRENT : FeatureLevel.PREVIOUS);
+        int upgradeStep = random.nextInt(600);
         List<TestFleet> fleets =
                 List.of(new TestFleet(group, "a", random.nextInt(1, 40)), new TestFleet(group, "b", 3));
         for (int step = 0; step < 400; step++) {
+            if (step == upgradeStep) {
+                group.supportedFeatureLevel = FeatureLevel.CURRENT;
+            }
             TestFleet fleet = fleets.get(random.nextInt(4) / 3);
             switch (fleet.members.isEmpty() ? 0 : random.nextInt(12)) {
                 case 0, 1 -> joinRandomWorker(fleet, random);
@@ -97,7 +103,7 @@ class ShardAssignmentPropertyTest {
         // The longest backoff and its probation take 128 s.
         IntStream.range(0, 20).forEach(_ -> fleets.forEach(fleet -> fleet.runFor(4000)));
         for (TestFleet fleet : fleets) {
-            assertBalanced(fleet);
+            assertBalanced(fleet.getInfo());
             assertThat(fleet.countGrants(() -> {})).isZero();
         }
         group.restoreBackup();
@@ -194,16 +200,7 @@ class ShardAssignmentPropertyTest {
     }
 
     private static void runOperatorCommand(TestFleet fleet, SplittableRandom random) {
-        String worker = "w" + random.nextInt(8);
-        int shard = random.nextInt(fleet.shardCount);
-        var _ = fleet.tryManage(
-                switch (random.nextInt(8)) {
-                    case 0 -> request -> request.setResize(random.nextInt(1, 40));
-                    case 1 -> request -> request.setDrain(worker);
-                    case 2, 3 -> request -> request.setResume(worker);
-                    case 4 -> request -> request.setUnpin(shard);
-                    default -> TestFleet.createMove(shard, worker, random.nextBoolean());
-                });
+        var _ = fleet.tryManage(TestFleet.drawOperatorAction(random, fleet.shardCount));
     }
 
     private static void assertWithinCapacity(TestFleet.Member member) {
@@ -211,43 +208,5 @@ class ShardAssignmentPropertyTest {
         assertThat(member.getShards())
                 .hasSizeLessThanOrEqualTo(capacity.maxShards())
                 .allMatch(shard -> shard < capacity.acceptedShardCount());
-    }
-
-    /** No shard is in transit, pins hold, and no worker could take an unowned shard or improve the spread by a move. */
-    private static void assertBalanced(TestFleet fleet) {
-        ShardSetInfo info = fleet.getInfo();
-        assertThat(info.getShardsList()).hasSize(info.getShardCount());
-        for (int index = 0; index < info.getShardCount(); index++) {
-            ShardSetInfo.Shard shard = info.getShards(index);
-            assertThat(shard.getState()).isIn(ShardSetInfo.Shard.State.OWNED, ShardSetInfo.Shard.State.UNASSIGNED);
-            if (shard.hasPinnedWorkerIndex()
-                    && shard.hasAssignedWorkerIndex()
-                    && shard.getPinnedWorkerIndex() == shard.getAssignedWorkerIndex()) {
-                continue;
-            }
-            for (int memberIndex = 0; memberIndex < info.getMembersCount(); memberIndex++) {
-                ShardSetInfo.Member other = info.getMembers(memberIndex);
-                if (canReceive(other, index)) {
-                    assertThat(shard.getState()).isEqualTo(ShardSetInfo.Shard.State.OWNED);
-                    assertThat(shard.hasPinnedWorkerIndex() && shard.getPinnedWorkerIndex() == memberIndex)
-                            .as("shard %d is away from its pinned worker", index)
-                            .isFalse();
-                    ShardSetInfo.Member owner = info.getMembers(shard.getAssignedWorkerIndex());
-                    assertThat(owner.getSessionId()).isEqualTo(shard.getSessionId());
-                    assertThat(computeCost(owner, -1) + computeCost(other, 1))
-                            .isGreaterThan(computeCost(owner, 0) + computeCost(other, 0) - 1e-9);
-                }
-            }
-        }
-    }
-
-    private static boolean canReceive(ShardSetInfo.Member member, int index) {
-        return member.getState() == ShardSetInfo.Member.State.ACTIVE
-                && (member.getMaxShards() == 0 || member.getOwnedShardCount() < member.getMaxShards())
-                && (member.getAcceptedShardCount() == 0 || index < member.getAcceptedShardCount());
-    }
-
-    private static double computeCost(ShardSetInfo.Member member, int addedCount) {
-        return Math.pow(member.getOwnedShardCount() + addedCount, 2) / member.getWeight();
     }
 }
