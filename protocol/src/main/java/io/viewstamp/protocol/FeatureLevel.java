@@ -87,6 +87,9 @@ public final class FeatureLevel {
     /** The primary's planner logs where shards go, and execution no longer computes an assignment. */
     public static final int SHARD_DECISIONS = 4;
 
+    /** A shard is stuck only once its owner has released no other shard for the release timeout. */
+    public static final int RELEASE_PROGRESS = 4;
+
     /** The progress of reservation timers is logged, so a view change does not restart them. */
     public static final int TIMER_PROGRESS = 3;
 

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.shards;
 
 import static java.util.Objects.requireNonNull;
+import io.viewstamp.protocol.FeatureLevel;
 
 import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardResignReason;
@@ -77,6 +78,7 @@ final class ShardHandoffs {
         if (election.leader != null) {
             ShardMember owner = shardSet.getMember(election.leader);
             owner.ownedShardCount++;
+            owner.releasingShardCount += election.isReleaseRequested ? 1 : 0;
             owner.stuckShardCount += shard.phase == ShardState.Phase.STUCK ? 1 : 0;
         } else if (election.hold != null) {
             shardSet.heldShardCount++;
@@ -123,11 +125,35 @@ final class ShardHandoffs {
             reason = ShardReleaseReason.SHARD_RELEASE_REASON_HANDOFF;
         }
         table.elections.requestRelease(election, reason);
+        owner.releasingShardCount++;
         startReleaseTimer(shard, owner);
     }
 
     void startReleaseTimer(Shard shard, ShardMember owner) {
-        enterPhase(shard, ShardState.Phase.RELEASING, owner.settings.getReleaseTimeoutMillis() + STUCK_MARGIN_MILLIS);
+        enterPhase(shard, ShardState.Phase.RELEASING, getStuckTimeoutMillis(owner));
+    }
+
+    private static long getStuckTimeoutMillis(ShardMember owner) {
+        return owner.settings.getReleaseTimeoutMillis() + STUCK_MARGIN_MILLIS;
+    }
+
+    /** A member may release its shards one at a time, so each completed release restarts the timeout of the others. */
+    private void recordRelease(ShardMember owner) {
+        table.timers.cancel(owner.progressTimer);
+        owner.progressTimer = --owner.releasingShardCount > 0 && table.hasFeatureLevel(FeatureLevel.RELEASE_PROGRESS)
+                ? table.timers.start(getStuckTimeoutMillis(owner), () -> endProgress(owner))
+                : null;
+    }
+
+    void endProgress(ShardMember owner) {
+        owner.progressTimer = null;
+        table.replayCost.chargeScan(owner.ownedShardCount);
+        for (Election election : shardSet.getOwnedShards(owner.session)) {
+            Shard shard = shardSet.assignment.shards.get(election.shardIndex);
+            if (shard.phase == ShardState.Phase.RELEASING && shard.timer == null) {
+                endPhase(shard);
+            }
+        }
     }
 
     /** Ends the grant of {@code election}; {@code reason} is null if the owner's membership ends too. */
@@ -138,6 +164,9 @@ final class ShardHandoffs {
                 reason == ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED && !election.isReleaseRequested;
         boolean hasFailed = reason == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
                 || (isUnexplained && shard.phase == ShardState.Phase.REGRANTED);
+        if (election.isReleaseRequested) {
+            recordRelease(owner);
+        }
         table.elections.endGrant(election);
         owner.ownedShardCount--;
         owner.stuckShardCount -= shard.phase == ShardState.Phase.STUCK ? 1 : 0;
@@ -209,11 +238,15 @@ final class ShardHandoffs {
     }
 
     void endPhase(Shard shard) {
-        boolean isStuck = shard.phase == ShardState.Phase.RELEASING;
+        boolean isReleasing = shard.phase == ShardState.Phase.RELEASING;
         clearPhase(shard);
-        if (isStuck) {
-            shard.phase = ShardState.Phase.STUCK;
+        if (isReleasing) {
             ShardMember owner = shardSet.getMember(requireNonNull(shardSet.elections.get(shard.index).leader));
+            if (owner.progressTimer != null) {
+                shard.phase = ShardState.Phase.RELEASING;
+                return;
+            }
+            shard.phase = ShardState.Phase.STUCK;
             owner.stuckShardCount++;
             updateAvailability(owner);
         }

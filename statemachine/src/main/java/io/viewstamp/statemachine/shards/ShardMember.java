@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.sessions.Session;
@@ -21,7 +22,11 @@ public final class ShardMember {
     boolean hasTimedOutRelease;
 
     int ownedShardCount;
+    int releasingShardCount;
     int stuckShardCount;
+
+    /** Runs from the member's last requested release while others are outstanding. Until it elapses, none becomes stuck. */
+    LoggedTimers.@Nullable Timer progressTimer;
 
     ShardMember(Session session, MemberSettings settings) {
         this.session = session;

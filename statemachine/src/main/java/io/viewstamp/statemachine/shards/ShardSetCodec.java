@@ -56,12 +56,16 @@ final class ShardSetCodec {
     }
 
     private static ShardMemberState.Builder encodeMember(ShardMember member) {
-        return ShardMemberState.newBuilder()
+        ShardMemberState.Builder state = ShardMemberState.newBuilder()
                 .setSessionId(member.session.id)
                 .setSettings(member.settings)
                 .setWorkerId(getId(member.worker))
                 .setReplaced(member.isReplaced)
                 .setTimedOutRelease(member.hasTimedOutRelease);
+        if (member.progressTimer != null) {
+ state.setProgressTimer(LoggedTimers.encodeTimer(member.progressTimer));
+}
+return state;
     }
 
     private static ShardState.Builder encodeShard(ManagedShardSet shardSet, Shard shard) {
@@ -143,6 +147,7 @@ final class ShardSetCodec {
         ShardMember member = shardSet.addMember(sessions.getSession(state.getSessionId(), 0), state.getSettings());
         member.isReplaced = state.getReplaced();
         member.hasTimedOutRelease = state.getTimedOutRelease();
+        member.progressTimer = shardSet.table.timers.restoreTimer(state.getProgressTimer(), () -> shardSet.handoffs.endProgress(member));
         if (state.getWorkerId() != 0) {
             Worker worker = shardSet.workers.getWorker(state.getWorkerId());
             if (worker.member != null) {

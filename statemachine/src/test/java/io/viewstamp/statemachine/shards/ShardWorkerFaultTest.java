@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.shards;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
 
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
@@ -11,6 +12,27 @@ import org.junit.jupiter.api.Test;
 /** Workers that cannot start or stop their work. */
 class ShardWorkerFaultTest {
     private final TestFleet fleet = new TestFleet(12);
+
+    @Test
+    void queuedReleasesAreStuckOnlyAfterTheLastProgress() throws IOException {
+        TestFleet.Member serial = fleet.start(1, id -> fleet.createJoin(id).setReleaseTimeoutMillis(2000))
+                .getFirst();
+        serial.ignoresReleaseRequests = true;
+        fleet.join(fleet.createJoin("other"));
+        fleet.manage(request -> request.setDrain("w0"));
+        for (int count = 0; count < 10; count++) {
+            fleet.runFor(1500);
+            assertThat(fleet.getTotals().getStuckShardCount()).isZero();
+            serial.resignShard(serial.getShards().getFirst(), ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED);
+        }
+        fleet.group.restoreBackup();
+
+        fleet.runFor(2000 + ShardHandoffs.STUCK_MARGIN_MILLIS - 100);
+        assertThat(fleet.getTotals().getStuckShardCount()).isZero();
+        fleet.runFor(200);
+        assertThat(fleet.getTotals().getStuckShardCount()).isEqualTo(2);
+        fleet.group.restoreBackup();
+    }
 
     @Test
     void unansweredReleaseIsReportedButNeverForced() {
