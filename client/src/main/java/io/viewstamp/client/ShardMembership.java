@@ -25,6 +25,14 @@ public interface ShardMembership extends AutoCloseable {
      */
     CompletableFuture<Void> leaveAsync();
 
+    /**
+     * As {@link #leaveAsync}, and reports that the application has failed. A set without other workers then stays listed
+     * with unowned shards, and a crash loop does not extend the worker's rejoin timeout.
+     */
+    default CompletableFuture<Void> leaveAfterFailureAsync() {
+        return leaveAsync();
+    }
+
     default void leave() {
         Blocking.call(this::leaveAsync);
     }

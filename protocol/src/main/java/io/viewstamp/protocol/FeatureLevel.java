@@ -90,6 +90,9 @@ public final class FeatureLevel {
     /** A shard is stuck only once its owner has released no other shard for the release timeout. */
     public static final int RELEASE_PROGRESS = 4;
 
+    /** A member can report that it leaves because its application has failed. */
+    public static final int FAILED_LEAVES = 4;
+
     /** The progress of reservation timers is logged, so a view change does not restart them. */
     public static final int TIMER_PROGRESS = 3;
 

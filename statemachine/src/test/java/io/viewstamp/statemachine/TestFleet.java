@@ -135,6 +135,13 @@ public final class TestFleet {
                     .setStartLeavingShardSet(leaveShardSet(name, sessionId).getLeaveShardSet()));
         }
 
+        public void leaveAfterFailure() {
+            crash();
+            Command.Builder leave = leaveShardSet(name, sessionId);
+            leave.getLeaveShardSetBuilder().setFailed(true);
+            group.execute(leave);
+        }
+
         public void clearStuckState() {
             group.execute(Command.newBuilder()
                     .setClearStuckMember(ClearStuckMemberRequest.newBuilder()

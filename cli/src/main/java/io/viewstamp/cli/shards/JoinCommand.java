@@ -145,6 +145,10 @@ final class JoinCommand extends ClientCommand {
     private int stopWorker(ViewstampClient client, Member member) throws InterruptedException {
         boolean isReplaced = member.membership().isReplaced();
         boolean isRevoked = !isReplaced && !isStopping();
+        if (!stopSignal.isDone() && !isReplaced && exitCode.orElse(ExitCode.SUCCESS) != ExitCode.SUCCESS) {
+            // The close waits for this leave.
+            var _ = member.membership().leaveAfterFailureAsync();
+        }
         CompletableFuture<Void> closed = client.closeAsync();
         // The close stops waiting for a release that is queued in COMMAND for longer than the release timeout.
         superviseUntil(() -> closed.isDone() && !started.join().holdsShards());

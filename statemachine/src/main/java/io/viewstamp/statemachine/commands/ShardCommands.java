@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.commands;
 
+import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -71,11 +72,11 @@ final class ShardCommands implements CommandHandler {
             }
             case LEAVE_SHARD_SET -> {
                 LeaveShardSetRequest request = command.getLeaveShardSet();
-                state.shardSets.leave(request.getShardSet(), state.sessions.getSession(request.getSession()));
+                state.shardSets.leave(request.getShardSet(), recordLeaveReason(request, state));
             }
             case START_LEAVING_SHARD_SET -> {
                 LeaveShardSetRequest request = command.getStartLeavingShardSet();
-                state.shardSets.startLeaving(request.getShardSet(), state.sessions.getSession(request.getSession()));
+                state.shardSets.startLeaving(request.getShardSet(), recordLeaveReason(request, state));
             }
             case CLEAR_STUCK_MEMBER -> {
                 ClearStuckMemberRequest request = command.getClearStuckMember();
@@ -86,6 +87,15 @@ final class ShardCommands implements CommandHandler {
                 execution.revokeSessions(() -> state.shardSets.manage(command.getManageShardSet()), DeletionGuard.NONE);
             default -> throw CommandHandler.newForeignCommandException(command);
         }
+    }
+
+    /** Records a reported failure, and returns the session that leaves. */
+    private static Session recordLeaveReason(LeaveShardSetRequest request, NamespaceState state) {
+        Session session = state.sessions.getSession(request.getSession());
+        if (request.getFailed()) {
+            state.shardSets.markFailed(request.getShardSet(), session);
+        }
+        return session;
     }
 
     @Override

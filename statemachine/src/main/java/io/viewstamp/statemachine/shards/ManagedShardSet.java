@@ -41,7 +41,7 @@ public final class ManagedShardSet extends ShardSet {
     /** The counts before resizes; below feature level 3, only the first and the latest ones. */
     final IntArrayList formerShardCounts = new IntArrayList();
 
-    /** The last member's session expired. The set then stays visible, so that its unowned shards raise an alert. */
+    /** The last member has failed, or its session has expired. The set then stays visible, so that its unowned shards raise an alert. */
     boolean isAbandoned;
 
     int heldShardCount;
@@ -265,7 +265,7 @@ public final class ManagedShardSet extends ShardSet {
     @Override
     public void removeMember(Session session, boolean isExpired) {
         ShardMember member = getMember(session);
-        isAbandoned = isExpired && members.size() == 1 && member.worker != null;
+        isAbandoned = members.size() == 1 && (member.hasFailed || (isExpired && member.worker != null));
         startLeaving(member);
         members.remove(session.id);
         unregisterMember(session, member.settings.getValue());

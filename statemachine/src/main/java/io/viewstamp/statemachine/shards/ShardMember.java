@@ -21,6 +21,9 @@ public final class ShardMember {
     /** The client has resigned a shard whose work had not stopped. */
     boolean hasTimedOutRelease;
 
+    /** The member leaves because its application has failed. */
+    boolean hasFailed;
+
     int ownedShardCount;
     int releasingShardCount;
     int stuckShardCount;

@@ -49,6 +49,9 @@ final class ShardSetCodec {
                 .setDrained(worker.isDrained)
                 .setFailureCount(worker.failureCount)
                 .setPhase(worker.phase);
+        if (worker.reservationLimit != null) {
+            worker.reservationLimit.encodeState(state);
+        }
         if (worker.process != null) {
             state.setProcess(worker.process);
         }
@@ -61,6 +64,7 @@ final class ShardSetCodec {
                 .setSettings(member.settings)
                 .setWorkerId(getId(member.worker))
                 .setReplaced(member.isReplaced)
+.setFailed(member.hasFailed)
                 .setTimedOutRelease(member.hasTimedOutRelease);
         if (member.progressTimer != null) {
  state.setProgressTimer(LoggedTimers.encodeTimer(member.progressTimer));
@@ -139,6 +143,9 @@ return state;
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();
         worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));
+        if (state.hasReservationTimer()) {
+            shardSet.workers.getReservationLimit(worker).restoreState(state);
+        }
         shardSet.workers.addWorker(worker);
         shardSet.workers.setPhase(worker, state.getPhase());
     }
@@ -146,6 +153,7 @@ return state;
     private static void restoreMember(ManagedShardSet shardSet, ShardMemberState state, SessionTable sessions) {
         ShardMember member = shardSet.addMember(sessions.getSession(state.getSessionId(), 0), state.getSettings());
         member.isReplaced = state.getReplaced();
+        member.hasFailed = state.getFailed();
         member.hasTimedOutRelease = state.getTimedOutRelease();
         member.progressTimer = shardSet.table.timers.restoreTimer(state.getProgressTimer(), () -> shardSet.handoffs.endProgress(member));
         if (state.getWorkerId() != 0) {

@@ -257,6 +257,14 @@ public final class ShardSets {
         changes.changedShardSets.add(shardSet.name);
     }
 
+    /** Records that the member of {@code session} is about to leave because its application has failed. */
+    public void markFailed(String name, Session session) {
+        if (hasFeatureLevel(FeatureLevel.FAILED_LEAVES)
+                && getShardSets(session).get(name) instanceof ManagedShardSet shardSet) {
+            shardSet.getMember(session).hasFailed = true;
+        }
+    }
+
     public void startLeaving(String name, Session session) {
         if (getShardSets(session).get(name) instanceof ManagedShardSet shardSet) {
             shardSet.startLeaving(shardSet.getMember(session));

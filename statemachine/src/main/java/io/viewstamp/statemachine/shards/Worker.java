@@ -97,6 +97,11 @@ public final class Worker {
     boolean hasStartedElsewhere;
 
     long rejoinTimeoutMillis;
+
+    /** Null until the first reservation at feature level 4. */
+    @Nullable
+    ReservationLimit reservationLimit;
+
     boolean isDrained;
     int failureCount;
     WorkerState.Phase phase = WorkerState.Phase.HEALTHY;

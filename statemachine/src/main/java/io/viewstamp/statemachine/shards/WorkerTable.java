@@ -178,6 +178,9 @@ final class WorkerTable {
     void removeWorker(Worker worker) {
         unlinkMember(worker);
         enterPhase(worker, WorkerState.Phase.HEALTHY);
+        if (worker.reservationLimit != null) {
+            worker.reservationLimit.cancelTimers();
+        }
         workers.remove(worker.id);
         workersByInstanceId.remove(worker.instanceId);
         shardSet.assignment.removeWorker(worker);
@@ -199,6 +202,9 @@ final class WorkerTable {
 
     /** Makes {@code member} the one that is granted the worker's shards. It starts without the failures of others. */
     void attachMember(Worker worker, ShardMember member) {
+        if (worker.member == null && worker.reservationLimit != null) {
+            worker.reservationLimit.recordReturn(worker.rejoinTimeoutMillis);
+        }
         unlinkMember(worker);
         linkMember(worker, member);
         table.budget.addBytes(member.settings.getValue().size() - worker.value.size());
@@ -208,10 +214,26 @@ final class WorkerTable {
     }
 
     void markAbsent(Worker worker) {
+        boolean hasFailed = worker.member != null && worker.member.hasFailed;
         unlinkMember(worker);
-        boolean isReserved = worker.rejoinTimeoutMillis > 0 && !worker.isDrained;
+        boolean isReserved = worker.rejoinTimeoutMillis > 0
+                && !worker.isDrained
+                && (!table.hasFeatureLevel(FeatureLevel.FAILED_LEAVES)
+                        || getReservationLimit(worker).tryReserve(worker.rejoinTimeoutMillis, hasFailed));
         enterPhase(worker, isReserved ? WorkerState.Phase.RESERVED : WorkerState.Phase.REMEMBERED);
         updateAvailability(worker);
+    }
+
+    /** Returns the worker's limit, which the first call creates. */
+    ReservationLimit getReservationLimit(Worker worker) {
+        if (worker.reservationLimit == null) {
+            worker.reservationLimit = new ReservationLimit(table.timers, () -> {
+                if (worker.phase == WorkerState.Phase.RESERVED) {
+                    endPhase(worker);
+                }
+            });
+        }
+        return worker.reservationLimit;
     }
 
     void linkMember(Worker worker, ShardMember member) {

@@ -177,7 +177,8 @@ class ShardAssignmentPropertyTest {
 
     private static void runMemberEvent(TestFleet.Member member, TestFleet fleet, SplittableRandom random) {
         switch (random.nextInt(14)) {
-            case 0, 1 -> member.close();
+            case 0 -> member.close();
+            case 1 -> member.leaveAfterFailure();
             case 2 -> member.crash();
             case 3 -> member.startLeaving();
             case 4 -> member.ignoresReleaseRequests = true;

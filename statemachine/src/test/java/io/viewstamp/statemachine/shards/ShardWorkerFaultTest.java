@@ -14,6 +14,50 @@ class ShardWorkerFaultTest {
     private final TestFleet fleet = new TestFleet(12);
 
     @Test
+    void setStaysListedAfterItsLastWorkerHasFailed() {
+        fleet.start(1).getFirst().leaveAfterFailure();
+        assertThat(fleet.getTotals().getUnownedShardCount()).isEqualTo(12);
+
+        fleet.start(1).getFirst().close();
+        assertThat(fleet.group.primary.getInfo().getShardSetsList()).isEmpty();
+    }
+
+    private TestFleet.Member joinWithRejoinTimeout() {
+        return fleet.join(fleet.createJoin("restarting").setRejoinTimeoutMillis(10_000));
+    }
+
+    @Test
+    void crashLoopDoesNotExtendTheReservation() throws IOException {
+        TestFleet.Member first = joinWithRejoinTimeout();
+        fleet.start(2);
+        first.close();
+        for (int elapsedMillis = 3000; elapsedMillis <= 30_000; elapsedMillis += 3000) {
+            fleet.runFor(3000);
+            assertThat(fleet.getTotals().getUnownedShardCount()).isEqualTo(elapsedMillis < 10_000 ? 4 : 0);
+            TestFleet.Member failing = joinWithRejoinTimeout();
+            fleet.group.restoreBackup();
+            failing.leaveAfterFailure();
+        }
+    }
+
+    @Test
+    void orderlyStopAndLateFailureGetAWholeReservation() {
+        TestFleet.Member first = joinWithRejoinTimeout();
+        fleet.start(2);
+        first.close();
+        fleet.runFor(9000);
+        joinWithRejoinTimeout().close();
+        fleet.runFor(9000);
+        assertThat(fleet.getTotals().getReservedShardCount()).isEqualTo(4);
+
+        TestFleet.Member last = joinWithRejoinTimeout();
+        fleet.runFor(10_100);
+        last.leaveAfterFailure();
+        fleet.runFor(9000);
+        assertThat(fleet.getTotals().getReservedShardCount()).isEqualTo(4);
+    }
+
+    @Test
     void queuedReleasesAreStuckOnlyAfterTheLastProgress() throws IOException {
         TestFleet.Member serial = fleet.start(1, id -> fleet.createJoin(id).setReleaseTimeoutMillis(2000))
                 .getFirst();

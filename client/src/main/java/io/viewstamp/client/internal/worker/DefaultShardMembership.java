@@ -99,6 +99,7 @@ final class DefaultShardMembership implements ShardMembership {
     private boolean leaving;
     private boolean leaveSent;
     private volatile boolean replaced;
+    private volatile boolean hasFailed;
 
     DefaultShardMembership(
             DefaultSession session,
@@ -131,6 +132,12 @@ final class DefaultShardMembership implements ShardMembership {
     @Override
     public boolean isReplaced() {
         return replaced;
+    }
+
+    @Override
+    public CompletableFuture<Void> leaveAfterFailureAsync() {
+        hasFailed = true;
+        return leaveAsync();
     }
 
     @Override
@@ -481,7 +488,7 @@ final class DefaultShardMembership implements ShardMembership {
             return;
         }
         LeaveShardSetRequest.Builder request =
-                LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
+                LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference()).setFailed(hasFailed);
         if (runningHolders.isEmpty()) {
             leaveSent = true;
             // A repeated start_leaving_shard_set must not follow the leave, where it could end a later membership.
