@@ -47,6 +47,15 @@ Suspending all balancing after a move was simpler, but a move during a join wind
 **The conversion** at level 4 keeps the `Shard` and `Worker` objects. An unsettled shard gets its assignee's member as its successor, so handoffs in progress continue. The old algorithm is `legacy.ComputedAssignment`.
 The planner began as a port of it, and the two share no code on purpose: one must never change, and the other will.
 
+## Crash loops
+
+**Members that are dead but not expired.** A process without an instance id that restarts within its TTL is a second worker, and each one got a share. In a reproduction, three healthy workers fell from 90 to 52-60 of 120 shards.
+The state cannot tell this from several live workers with one name, but the primary can: live ones renew. So `DuplicateWorkers` defers balancing towards a name until its earlier workers have renewed since its latest join. This is the planner's first input that is not logged.
+It delays the share of a live worker with a shared name by up to a third of the TTL. Free shards still go to such workers. Giving them only to the latest would put a whole cold start on one worker.
+
+**Reservations.** `shards join` leaves in order when its command crashes, so each failed start got a new rejoin timeout, and the set vanished with its last worker. A leave now says whether the application has failed.
+Treating every short membership as a failure needs no protocol change, but breaks the promise of a reservation for two quick deploys. A process that is killed in a loop reports nothing, and is not covered.
+
 ## Cost
 
 - The grants after a failure, and the release requests after a leave, a takeover or an operator's command, take one more commit. So does a new grant after a resignation that nobody requested.

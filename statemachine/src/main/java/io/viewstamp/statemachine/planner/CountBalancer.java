@@ -47,7 +47,7 @@ final class CountBalancer {
      */
     boolean tryImprove() {
         for (int indexLimit : order.getIndexLimits()) {
-            PlannedWorker receiver = order.findReceiver(indexLimit - 1, Availability.AVAILABLE);
+            PlannedWorker receiver = order.findMoveReceiver(indexLimit - 1);
             if (receiver != null && tryMoveTo(receiver)) {
                 // The donor may now have capacity for a shard that the receiver does not accept.
                 placeFreeShards(1);
@@ -72,7 +72,7 @@ final class CountBalancer {
      * Otherwise the workers that started first would own the shards of every small set.
      */
     void spreadTo(PlannedWorker newWorker) {
-        PlannedWorker donor = newWorker.shards.getCount() == 0 && newWorker.isAtLeast(Availability.AVAILABLE)
+        PlannedWorker donor = newWorker.shards.getCount() == 0 && newWorker.acceptsMoves()
                 ? findBestDonor(newWorker)
                 : null;
         if (donor != null && WorkerOrder.evaluateMove(donor, newWorker) <= 0) {
@@ -110,7 +110,7 @@ final class CountBalancer {
     private @Nullable PlannedWorker findChainStart() {
         PlannedWorker receiver = null;
         for (int indexLimit : order.getIndexLimits()) {
-            PlannedWorker candidate = order.findReceiver(indexLimit - 1, Availability.AVAILABLE);
+            PlannedWorker candidate = order.findMoveReceiver(indexLimit - 1);
             receiver = candidate == null ? receiver : candidate;
         }
         return receiver;

@@ -1,5 +1,10 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.shards.ShardSet;
+import java.util.HashSet;
+import java.util.Set;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LogEntry;
@@ -48,6 +53,7 @@ public final class PlanScheduler implements ShardSetObserver {
     /** The sets whose planner waits for a time. */
     private final SequencedSet<SetFollower> waitingSets = new LinkedHashSet<>();
 
+    private final Set<SetFollower> setsAwaitingRenewals = new HashSet<>();
     private final ArrayDeque<PendingPlan> loggedPlans = new ArrayDeque<>();
 
     /** The plan that a full log has rejected. No other is made until it is logged. */
@@ -87,6 +93,7 @@ public final class PlanScheduler implements ShardSetObserver {
             changedSets.remove(follower);
             dueSets.remove(follower);
             waitingSets.remove(follower);
+            setsAwaitingRenewals.remove(follower);
         }
     }
 
@@ -112,6 +119,25 @@ public final class PlanScheduler implements ShardSetObserver {
         if (hasWork() && !isRoundScheduled) {
             isRoundScheduled = true;
             context.runAtIterationEnd(this::runScheduledRound);
+        }
+    }
+
+    /** Passes renewals to the planners that wait for them. The next tick plans with them. */
+    public void onRenewed(List<SessionRef> references) {
+        if (setsAwaitingRenewals.isEmpty()) {
+            return;
+        }
+        for (SessionRef reference : references) {
+            Session session = state.sessions.findSession(reference);
+            if (session == null) {
+                continue;
+            }
+            for (ShardSet shardSet : state.shardSets.getShardSets(session).values()) {
+                SetFollower follower = shardSet instanceof ManagedShardSet managedSet ? followers.get(managedSet) : null;
+                if (follower != null && follower.planner.recordRenewal(session.id)) {
+                    dueSets.add(follower);
+                }
+            }
         }
     }
 
@@ -201,6 +227,11 @@ public final class PlanScheduler implements ShardSetObserver {
                         .addAllDecisions(decisions));
                 planners.add(follower.planner);
                 pendingDecisionCount += decisions.size();
+            }
+            if (follower.planner.awaitsRenewals()) {
+                setsAwaitingRenewals.add(follower);
+            } else {
+                setsAwaitingRenewals.remove(follower);
             }
             long nextPlanMillis = follower.planner.getNextPlanMillis();
             waitingSets.remove(follower);

@@ -27,6 +27,9 @@ final class PlannedWorker {
     /** The shards that an operator has moved away, minus those moved here. Balancing does not compensate for them. */
     int moveOffset;
 
+    /** Set by {@link DuplicateWorkers}. */
+    boolean isBalancingDeferred;
+
     boolean isRanked;
 
     PlannedWorker(WorkerView view, WorkerOrder order) {
@@ -62,6 +65,11 @@ final class PlannedWorker {
 
     boolean accepts(PlannedShard shard) {
         return shard.index < getIndexLimit();
+    }
+
+    /** Returns true if the worker may receive a shard that another worker could keep. */
+    boolean acceptsMoves() {
+        return isAtLeast(Availability.AVAILABLE) && !isBalancingDeferred;
     }
 
     boolean isAtLeast(Availability availability) {

@@ -28,6 +28,7 @@ final class SetPlanner {
     private final Placement placement;
     private final PlacementRules rules;
     private final CountBalancer balancer;
+    private final DuplicateWorkers duplicates = new DuplicateWorkers();
     private final JoinWindow joins = new JoinWindow();
 
     /** The shards to which the rules must be applied again. */
@@ -60,7 +61,11 @@ final class SetPlanner {
 
     /** Adds a worker that had joined before this planner started. */
     void restoreWorker(WorkerView view) {
-        changedWorkers.add(placement.addWorker(view));
+        PlannedWorker worker = placement.addWorker(view);
+        changedWorkers.add(worker);
+        if (view.memberId() != 0) {
+            duplicates.addWorker(worker);
+        }
     }
 
     /** Defers balancing as after one join, because the previous planner may have had an open join window. */
@@ -73,7 +78,8 @@ final class SetPlanner {
         if (worker != null && worker.view.equals(view)) {
             return;
         }
-        if (view.memberId() != 0 && (worker == null || worker.view.memberId() == 0)) {
+        long formerMemberId = worker == null ? 0 : worker.view.memberId();
+        if (view.memberId() != 0 && formerMemberId == 0) {
             joins.addJoin(nowMillis, placement.getShardCount(), hadNoMember);
         }
         if (worker == null) {
@@ -83,7 +89,13 @@ final class SetPlanner {
             if (view.availability() == Availability.PROBATION) {
                 probationWorkers.add(worker);
             }
+            if (view.memberId() != formerMemberId) {
+                duplicates.removeWorker(worker);
+            }
             placement.setView(worker, view);
+        }
+        if (view.memberId() != 0 && view.memberId() != formerMemberId) {
+            duplicates.addWorker(worker);
         }
         changedWorkers.add(worker);
         worker.shards.forEachIndex(unreviewedIndexes::set);
@@ -97,8 +109,19 @@ final class SetPlanner {
             changedWorkers.remove(worker);
             newWorkers.remove(worker);
             probationWorkers.remove(worker);
+            duplicates.removeWorker(worker);
             placement.removeWorker(worker);
         }
+    }
+
+    /** Returns true while {@link #recordRenewal} can change a decision. */
+    boolean awaitsRenewals() {
+        return duplicates.awaitsRenewals();
+    }
+
+    /** Reports the renewal of a member's session. Returns true if {@link #plan} must be called. */
+    boolean recordRenewal(long sessionId) {
+        return duplicates.recordRenewal(sessionId);
     }
 
     /** Adopts the replicated placement of a shard, unless a pending decision is about to replace it. */

@@ -32,8 +32,11 @@ final class WorkerOrder {
 
     /** The candidates for the indexes below one limit. */
     private static final class Candidates {
-        /** The workers with exactly this index limit that have capacity. */
+        /** The workers with exactly this index limit that have capacity, and accept moves. */
         final TreeSet<PlannedWorker> receivers = new TreeSet<>(RECEIVER_ORDER);
+
+        /** The other such workers, which receive only free shards. */
+        final TreeSet<PlannedWorker> restrictedReceivers = new TreeSet<>(RECEIVER_ORDER);
 
         /** All workers that have a movable shard below this limit. */
         final TreeSet<PlannedWorker> donors = new TreeSet<>(DONOR_ORDER);
@@ -87,7 +90,7 @@ final class WorkerOrder {
 
     /** Only for {@link NamespaceLoads.Total}, which lists the ranked workers. */
     void unrank(PlannedWorker worker) {
-        getCandidates(worker).receivers.remove(worker);
+        getReceivers(worker).remove(worker);
         candidatesByIndexLimit.values().forEach(candidates -> candidates.donors.remove(worker));
         worker.isRanked = false;
         unrankedWorkers.add(worker);
@@ -95,6 +98,10 @@ final class WorkerOrder {
 
     private Candidates getCandidates(PlannedWorker worker) {
         return requireNonNull(candidatesByIndexLimit.get(worker.getIndexLimit()));
+    }
+
+    private TreeSet<PlannedWorker> getReceivers(PlannedWorker worker) {
+        return worker.acceptsMoves() ? getCandidates(worker).receivers : getCandidates(worker).restrictedReceivers;
     }
 
     private void updateRanks() {
@@ -109,7 +116,7 @@ final class WorkerOrder {
         worker.isRanked = true;
         worker.total.addRankedWorker(worker);
         if (worker.isAtLeast(Availability.BACKING_OFF) && worker.hasCapacity()) {
-            getCandidates(worker).receivers.add(worker);
+            getReceivers(worker).add(worker);
         }
         candidatesByIndexLimit.forEach((indexLimit, candidates) -> {
             if (worker.isAtLeast(Availability.STUCK) && worker.shards.findMovableIndex(indexLimit) != ShardTiers.NONE) {
@@ -122,19 +129,34 @@ final class WorkerOrder {
         return candidatesByIndexLimit.navigableKeySet();
     }
 
+    /** Returns the best worker that has capacity, and accepts {@code index} and moves. */
+    @Nullable
+    PlannedWorker findMoveReceiver(int index) {
+        return findBestReceiver(index, false);
+    }
+
     /** Returns the best worker that has capacity, accepts {@code index} and has at least {@code minAvailability}. */
     @Nullable
     PlannedWorker findReceiver(int index, Availability minAvailability) {
+        PlannedWorker best = findBestReceiver(index, true);
+        return best != null && best.isAtLeast(minAvailability) ? best : null;
+    }
+
+    private @Nullable PlannedWorker findBestReceiver(int index, boolean includesRestricted) {
         updateRanks();
         PlannedWorker best = null;
         for (Candidates candidates :
                 candidatesByIndexLimit.tailMap(index, false).values()) {
-            if (!candidates.receivers.isEmpty()
-                    && (best == null || RECEIVER_ORDER.compare(candidates.receivers.first(), best) < 0)) {
-                best = candidates.receivers.first();
-            }
+            best = selectBetter(best, candidates.receivers);
+            best = includesRestricted ? selectBetter(best, candidates.restrictedReceivers) : best;
         }
-        return best != null && best.isAtLeast(minAvailability) ? best : null;
+        return best;
+    }
+
+    private static @Nullable PlannedWorker selectBetter(@Nullable PlannedWorker best, TreeSet<PlannedWorker> receivers) {
+        return !receivers.isEmpty() && (best == null || RECEIVER_ORDER.compare(receivers.first(), best) < 0)
+                ? receivers.first()
+                : best;
     }
 
     /** Returns the workers with a movable shard that {@code receiver} accepts, the most loaded first. */

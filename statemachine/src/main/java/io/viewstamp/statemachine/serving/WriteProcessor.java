@@ -172,6 +172,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     private void renewSessions(Request request, Caller caller) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
+        planScheduler.onRenewed(request.getRenewSessions().getSessionsList());
         if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
             throw RequestException.newOverloaded(
                     MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");

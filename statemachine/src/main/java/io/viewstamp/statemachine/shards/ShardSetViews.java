@@ -21,6 +21,7 @@ public final class ShardSetViews {
             ByteString key,
             long preference,
             long memberId,
+            long sessionId,
             Worker.Capacity capacity,
             Worker.Availability availability) {}
 
@@ -68,7 +69,7 @@ public final class ShardSetViews {
         return worker == null
                 ? null
                 : new WorkerView(
-                        id, worker.key, worker.preference, worker.getMemberId(), worker.capacity, worker.availability);
+                        id, worker.key, worker.preference, worker.getMemberId(), worker.member == null ? 0 : worker.member.session.id, worker.capacity, worker.availability);
     }
 
     public static ShardView readShard(ManagedShardSet shardSet, int index) {

@@ -28,6 +28,7 @@ class SetPlannerTest {
                 ByteString.copyFromUtf8("w" + id),
                 new SplittableRandom(id).nextLong(),
                 isPresent ? id : 0,
+                isPresent ? id : 0,
                 UNLIMITED,
                 isPresent ? Availability.AVAILABLE : Availability.UNAVAILABLE);
     }

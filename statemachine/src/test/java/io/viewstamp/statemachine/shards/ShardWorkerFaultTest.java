@@ -14,6 +14,31 @@ class ShardWorkerFaultTest {
     private final TestFleet fleet = new TestFleet(12);
 
     @Test
+    void crashLoopWithoutAnInstanceIdTakesNoShardFromOthers() throws IOException {
+        fleet.shardCount = 120;
+        TestFleet.Member faulty = fleet.join(fleet.createPlainJoin("faulty"));
+        List<TestFleet.Member> healthy = fleet.start(3, fleet::createPlainJoin);
+        for (int count = 0; count < 30; count++) {
+            faulty.crash();
+            faulty = fleet.join(fleet.createPlainJoin("faulty"));
+            if (count == 15) {
+                fleet.failOverToRestoredReplica();
+            }
+            fleet.runFor(1100);
+            assertThat(healthy).allMatch(member -> member.grants.size() >= 30);
+        }
+        fleet.runFor(2 * TestFleet.TTL_MILLIS);
+        assertThat(fleet.getLoads()).containsExactly(30, 30, 30, 30);
+    }
+
+    @Test
+    void liveWorkersWithOneNameGetAShareEachAfterARenewal() {
+        fleet.start(2, _ -> fleet.createPlainJoin("shared"));
+        fleet.start(1, _ -> fleet.createPlainJoin("shared"));
+        assertThat(fleet.getLoads()).containsExactly(4, 4, 4);
+    }
+
+    @Test
     void setStaysListedAfterItsLastWorkerHasFailed() {
         fleet.start(1).getFirst().leaveAfterFailure();
         assertThat(fleet.getTotals().getUnownedShardCount()).isEqualTo(12);
