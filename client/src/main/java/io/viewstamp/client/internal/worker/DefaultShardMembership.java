@@ -489,6 +489,12 @@ final class DefaultShardMembership implements ShardMembership {
         }
         LeaveShardSetRequest.Builder request =
                 LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference()).setFailed(hasFailed);
+        // A close replaces the leave, so a failure is always reported here as well.
+        if (grantsStopped == null && info != null && (hasFailed || !runningHolders.isEmpty())) {
+            grantsStopped = new Signal();
+            session.releaseGrants(
+                    Command.newBuilder().setStartLeavingShardSet(request).build(), revision -> {}, grantsStopped);
+        }
         if (runningHolders.isEmpty()) {
             leaveSent = true;
             // A repeated start_leaving_shard_set must not follow the leave, where it could end a later membership.
@@ -497,10 +503,6 @@ final class DefaultShardMembership implements ShardMembership {
                             Command.newBuilder().setLeaveShardSet(request).build(),
                             revision -> tokenFloor = revision,
                             left));
-        } else if (grantsStopped == null && info != null) {
-            grantsStopped = new Signal();
-            session.releaseGrants(
-                    Command.newBuilder().setStartLeavingShardSet(request).build(), revision -> {}, grantsStopped);
         }
     }
 }

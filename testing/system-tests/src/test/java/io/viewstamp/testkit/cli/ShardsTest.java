@@ -225,6 +225,7 @@ class ShardsTest {
         assertThat(CommandRunner.readLine(worker)).hasSize(9000);
         assertThat(worker.waitFor()).isEqualTo(42);
         assertThat(cli.run("session list").getText()).doesNotContain("exiting");
+        assertThat(countShards("exiting", "unowned")).isEqualTo(1);
     }
 
     @Test
