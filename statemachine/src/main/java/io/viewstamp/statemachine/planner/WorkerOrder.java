@@ -100,7 +100,7 @@ final class WorkerOrder {
         return requireNonNull(candidatesByIndexLimit.get(worker.getIndexLimit()));
     }
 
-    private TreeSet<PlannedWorker> getReceivers(PlannedWorker worker) {
+    private NavigableSet<PlannedWorker> getReceivers(PlannedWorker worker) {
         return worker.acceptsMoves() ? getCandidates(worker).receivers : getCandidates(worker).restrictedReceivers;
     }
 
@@ -153,7 +153,7 @@ final class WorkerOrder {
         return best;
     }
 
-    private static @Nullable PlannedWorker selectBetter(@Nullable PlannedWorker best, TreeSet<PlannedWorker> receivers) {
+    private static @Nullable PlannedWorker selectBetter(@Nullable PlannedWorker best, NavigableSet<PlannedWorker> receivers) {
         return !receivers.isEmpty() && (best == null || RECEIVER_ORDER.compare(receivers.first(), best) < 0)
                 ? receivers.first()
                 : best;

@@ -23,6 +23,7 @@ import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestGroup;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
