@@ -8,7 +8,6 @@ import static io.viewstamp.statemachine.Requests.toSessionRef;
 import static io.viewstamp.statemachine.Requests.watchGrants;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.SplittableRandom;
 
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
@@ -29,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -222,7 +222,8 @@ public final class TestFleet {
 
     public Command.Builder createCommand(UnaryOperator<ManageShardSetRequest.Builder> action) {
         return Command.newBuilder()
-                .setManageShardSet(action.apply(ManageShardSetRequest.newBuilder().setShardSet(name)));
+                .setManageShardSet(
+                        action.apply(ManageShardSetRequest.newBuilder().setShardSet(name)));
     }
 
     public Failure tryManage(UnaryOperator<ManageShardSetRequest.Builder> action) {
@@ -230,7 +231,8 @@ public final class TestFleet {
     }
 
     /** Returns a random command, other than an eviction, for the workers w0 to w7. */
-    public static UnaryOperator<ManageShardSetRequest.Builder> drawOperatorAction(SplittableRandom random, int shardCount) {
+    public static UnaryOperator<ManageShardSetRequest.Builder> drawOperatorAction(
+            SplittableRandom random, int shardCount) {
         String worker = "w" + random.nextInt(8);
         int shard = random.nextInt(shardCount);
         return switch (random.nextInt(8)) {

@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.commands;
 
-import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -14,6 +13,7 @@ import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.shards.ShardRequestValidator;
 import java.util.EnumSet;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package io.viewstamp.statemachine.legacy;
 
-import io.viewstamp.statemachine.shards.Shard;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.statemachine.shards.Shard;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 

@@ -1,15 +1,15 @@
 package io.viewstamp.statemachine.legacy;
 
 import static java.util.Objects.requireNonNull;
-import io.viewstamp.statemachine.shards.Worker;
-import io.viewstamp.statemachine.shards.Shard;
-import io.viewstamp.statemachine.shards.ManagedShardSet;
-import io.viewstamp.statemachine.shards.ShardAssignment;
-import io.viewstamp.statemachine.format.ManagedSetState;
-import io.viewstamp.statemachine.format.ShardState;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.FeatureLevelSource;
+import io.viewstamp.statemachine.format.ManagedSetState;
+import io.viewstamp.statemachine.format.ShardState;
+import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.Shard;
+import io.viewstamp.statemachine.shards.ShardAssignment;
+import io.viewstamp.statemachine.shards.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -411,9 +411,9 @@ public final class ComputedAssignment extends ShardAssignment {
         Worker formerAssignee = shard.assignee;
         if (formerAssignee != null) {
             ranking.updateWorker(formerAssignee, () -> {
-ranking.getShards(formerAssignee).remove(shard);
-formerAssignee.assignedShards.remove(shard.index);
-});
+                ranking.getShards(formerAssignee).remove(shard);
+                formerAssignee.assignedShards.remove(shard.index);
+            });
             loads.getTotal(formerAssignee).shardCount--;
         }
         shard.assignee = worker;
@@ -421,9 +421,9 @@ formerAssignee.assignedShards.remove(shard.index);
         shard.isMovedByOperator = false;
         if (worker != null) {
             ranking.updateWorker(worker, () -> {
-ranking.getShards(worker).add(shard);
-worker.assignedShards.add(shard.index);
-});
+                ranking.getShards(worker).add(shard);
+                worker.assignedShards.add(shard.index);
+            });
             loads.getTotal(worker).shardCount++;
         }
         shardsMovedByOperator.remove(shard);

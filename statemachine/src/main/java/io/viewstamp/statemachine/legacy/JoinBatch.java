@@ -1,9 +1,9 @@
 package io.viewstamp.statemachine.legacy;
 
-import io.viewstamp.statemachine.shards.Worker;
-import io.viewstamp.statemachine.shards.ManagedShardSet;
 import io.viewstamp.statemachine.format.JoinBatchState;
 import io.viewstamp.statemachine.log.LoggedTimers;
+import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.Worker;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package io.viewstamp.statemachine.legacy;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewstamp.statemachine.shards.Worker;
 import com.google.protobuf.ByteString;
+import io.viewstamp.statemachine.shards.Worker;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,13 +1,13 @@
 package io.viewstamp.statemachine.legacy;
 
 import static java.util.Objects.requireNonNull;
-import io.viewstamp.statemachine.shards.Worker;
-import io.viewstamp.statemachine.shards.Shard;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
+import io.viewstamp.statemachine.shards.Shard;
+import io.viewstamp.statemachine.shards.Worker;
 import io.viewstamp.statemachine.work.ReplayCost;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.namespace;
 
-import io.viewstamp.statemachine.legacy.ComputedAssignment;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -16,6 +15,7 @@ import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.KeyStore;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.legacy.Acquisitions;
+import io.viewstamp.statemachine.legacy.ComputedAssignment;
 import io.viewstamp.statemachine.legacy.HeapDiscount;
 import io.viewstamp.statemachine.legacy.LevelOneShardSet;
 import io.viewstamp.statemachine.legacy.LockDelays;
@@ -33,7 +33,8 @@ public final class NamespaceState implements FeatureLevelSource {
     public final Acquisitions acquisitions = new Acquisitions(this, keys, sessions);
     public final ReplayCost replayCost = new ReplayCost();
     public final Elections elections = new Elections(effects.grants, replayCost);
-    public final ShardSets shardSets = new ShardSets(this, effects.grants, elections, LevelOneShardSet::new, ComputedAssignment.createFactory(this));
+    public final ShardSets shardSets = new ShardSets(
+            this, effects.grants, elections, LevelOneShardSet::new, ComputedAssignment.createFactory(this));
     public final ClientTable clients = new ClientTable();
     public final LockDelays lockDelays = new LockDelays(this, keys, sessions, elections);
     public final LockWait lockWait = new LockWait(this);

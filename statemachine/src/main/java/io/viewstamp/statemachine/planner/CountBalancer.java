@@ -72,9 +72,8 @@ final class CountBalancer {
      * Otherwise the workers that started first would own the shards of every small set.
      */
     void spreadTo(PlannedWorker newWorker) {
-        PlannedWorker donor = newWorker.shards.getCount() == 0 && newWorker.acceptsMoves()
-                ? findBestDonor(newWorker)
-                : null;
+        PlannedWorker donor =
+                newWorker.shards.getCount() == 0 && newWorker.acceptsMoves() ? findBestDonor(newWorker) : null;
         if (donor != null && WorkerOrder.evaluateMove(donor, newWorker) <= 0) {
             int excessCount = donor.total.getShardCount() - 1 - newWorker.total.getShardCount();
             if (excessCount > 0 || (excessCount == 0 && PlannedWorker.BY_PREFERENCE.compare(newWorker, donor) < 0)) {

@@ -1,11 +1,7 @@
 package io.viewstamp.statemachine.planner;
 
-import io.viewstamp.protocol.SessionRef;
-import io.viewstamp.statemachine.sessions.Session;
-import io.viewstamp.statemachine.shards.ShardSet;
-import java.util.HashSet;
-import java.util.Set;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.ShardDecision;
@@ -13,15 +9,19 @@ import io.viewstamp.statemachine.format.ShardPlan;
 import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.ShardSet;
 import io.viewstamp.statemachine.shards.ShardSetObserver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +133,8 @@ public final class PlanScheduler implements ShardSetObserver {
                 continue;
             }
             for (ShardSet shardSet : state.shardSets.getShardSets(session).values()) {
-                SetFollower follower = shardSet instanceof ManagedShardSet managedSet ? followers.get(managedSet) : null;
+                SetFollower follower =
+                        shardSet instanceof ManagedShardSet managedSet ? followers.get(managedSet) : null;
                 if (follower != null && follower.planner.recordRenewal(session.id)) {
                     dueSets.add(follower);
                 }

@@ -153,7 +153,8 @@ final class WorkerOrder {
         return best;
     }
 
-    private static @Nullable PlannedWorker selectBetter(@Nullable PlannedWorker best, NavigableSet<PlannedWorker> receivers) {
+    private static @Nullable PlannedWorker selectBetter(
+            @Nullable PlannedWorker best, NavigableSet<PlannedWorker> receivers) {
         return !receivers.isEmpty() && (best == null || RECEIVER_ORDER.compare(receivers.first(), best) < 0)
                 ? receivers.first()
                 : best;

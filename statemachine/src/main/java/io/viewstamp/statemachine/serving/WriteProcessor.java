@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.serving;
 
-import io.viewstamp.statemachine.planner.PlanScheduler;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
@@ -36,6 +35,7 @@ import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.log.LoggedTimerQueue;
 import io.viewstamp.statemachine.log.ServingClock;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.planner.PlanScheduler;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTimers;
 import io.viewstamp.statemachine.tickets.TicketTable;

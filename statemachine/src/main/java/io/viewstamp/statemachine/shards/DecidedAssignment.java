@@ -1,9 +1,9 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.statemachine.shards.ShardSetViews.OperatorRequest;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.ShardDecision;
 import io.viewstamp.statemachine.format.ShardState;
+import io.viewstamp.statemachine.shards.ShardSetViews.OperatorRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.viewstamp.statemachine.shards;
 
 import static java.util.Objects.requireNonNull;
-import io.viewstamp.statemachine.format.ShardSetPlan;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
@@ -14,6 +13,7 @@ import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.MemberSettings;
+import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Session;

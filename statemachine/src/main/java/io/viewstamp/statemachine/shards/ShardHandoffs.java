@@ -1,8 +1,8 @@
 package io.viewstamp.statemachine.shards;
 
 import static java.util.Objects.requireNonNull;
-import io.viewstamp.protocol.FeatureLevel;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.statemachine.elections.Election;

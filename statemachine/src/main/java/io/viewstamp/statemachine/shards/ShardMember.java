@@ -1,8 +1,8 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.statemachine.format.MemberSettings;
+import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Session;
 import org.jspecify.annotations.Nullable;
 

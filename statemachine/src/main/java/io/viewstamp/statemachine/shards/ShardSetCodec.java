@@ -64,12 +64,12 @@ final class ShardSetCodec {
                 .setSettings(member.settings)
                 .setWorkerId(getId(member.worker))
                 .setReplaced(member.isReplaced)
-.setFailed(member.hasFailed)
+                .setFailed(member.hasFailed)
                 .setTimedOutRelease(member.hasTimedOutRelease);
         if (member.progressTimer != null) {
- state.setProgressTimer(LoggedTimers.encodeTimer(member.progressTimer));
-}
-return state;
+            state.setProgressTimer(LoggedTimers.encodeTimer(member.progressTimer));
+        }
+        return state;
     }
 
     private static ShardState.Builder encodeShard(ManagedShardSet shardSet, Shard shard) {
@@ -155,7 +155,8 @@ return state;
         member.isReplaced = state.getReplaced();
         member.hasFailed = state.getFailed();
         member.hasTimedOutRelease = state.getTimedOutRelease();
-        member.progressTimer = shardSet.table.timers.restoreTimer(state.getProgressTimer(), () -> shardSet.handoffs.endProgress(member));
+        member.progressTimer = shardSet.table.timers.restoreTimer(
+                state.getProgressTimer(), () -> shardSet.handoffs.endProgress(member));
         if (state.getWorkerId() != 0) {
             Worker worker = shardSet.workers.getWorker(state.getWorkerId());
             if (worker.member != null) {

@@ -45,7 +45,8 @@ public final class ShardSetViews {
             OperatorRequest request,
             boolean hasFailed,
             boolean isDeclined) {
-        public static final ShardView UNASSIGNED = new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false);
+        public static final ShardView UNASSIGNED =
+                new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false);
     }
 
     private ShardSetViews() {}
@@ -69,7 +70,13 @@ public final class ShardSetViews {
         return worker == null
                 ? null
                 : new WorkerView(
-                        id, worker.key, worker.preference, worker.getMemberId(), worker.member == null ? 0 : worker.member.session.id, worker.capacity, worker.availability);
+                        id,
+                        worker.key,
+                        worker.preference,
+                        worker.getMemberId(),
+                        worker.member == null ? 0 : worker.member.session.id,
+                        worker.capacity,
+                        worker.availability);
     }
 
     public static ShardView readShard(ManagedShardSet shardSet, int index) {
@@ -86,7 +93,7 @@ public final class ShardSetViews {
                 shard.formerWorkers.isEmpty()
                         ? List.of()
                         : shard.formerWorkers.stream().map(worker -> worker.id).toList(),
-((DecidedAssignment) shardSet.assignment).getOperatorRequest(shard),
+                ((DecidedAssignment) shardSet.assignment).getOperatorRequest(shard),
                 shard.hasFailed,
                 shard.isDeclined);
     }

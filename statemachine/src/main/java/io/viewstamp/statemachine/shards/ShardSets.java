@@ -1,7 +1,5 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.statemachine.format.ShardPlan;
-import io.viewstamp.statemachine.format.ShardSetPlan;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -14,6 +12,8 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.elections.Elections;
 import io.viewstamp.statemachine.elections.GrantChanges;
+import io.viewstamp.statemachine.format.ShardPlan;
+import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import io.viewstamp.statemachine.log.LoggedTimers;
@@ -59,7 +59,7 @@ public final class ShardSets {
             GrantChanges changes,
             Elections elections,
             UnmanagedShardSet.Factory unmanagedSetFactory,
- ShardAssignment.Factory computedAssignmentFactory) {
+            ShardAssignment.Factory computedAssignmentFactory) {
         this.computedAssignmentFactory = computedAssignmentFactory;
         this.unmanagedSetFactory = unmanagedSetFactory;
         this.features = features;

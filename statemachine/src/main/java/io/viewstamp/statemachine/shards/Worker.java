@@ -1,15 +1,15 @@
 package io.viewstamp.statemachine.shards;
 
-import java.util.Comparator;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.statemachine.log.LoggedTimers;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard set assigns shards to. It outlives the processes and sessions that act for it as its members. */

@@ -139,12 +139,8 @@ final class WorkerTable {
     Worker createWorker(MemberSettings settings, Worker.Capacity capacity, long seed) {
         ByteString key = Worker.toKey(settings.getInstanceId(), settings.getValue());
         long preference = hashBytes(hashBytes(mixBits(seed), ByteString.copyFromUtf8(shardSet.name)), key);
-        Worker worker = new Worker(
-                settings.getId(),
-                settings.getInstanceId(),
-                settings.getValue(),
-                preference,
-                capacity);
+        Worker worker =
+                new Worker(settings.getId(), settings.getInstanceId(), settings.getValue(), preference, capacity);
         addWorker(worker);
         return worker;
     }

@@ -52,8 +52,8 @@ class PlannerPropertyTest {
         group.isLogFull = false;
         // A change of the workers ends the effect of moves without a pin.
         long lastSessionId = sessionIds.getLast();
-        group.execute(Command.newBuilder()
-                .setJoinShardSet(fleet.createJoin("last").setSession(toSessionRef(lastSessionId))));
+        group.execute(
+                Command.newBuilder().setJoinShardSet(fleet.createJoin("last").setSession(toSessionRef(lastSessionId))));
         // The longest backoff and its probation take 128 s.
         IntStream.range(0, 14).forEach(_ -> runWithoutFaults());
 

@@ -1,9 +1,9 @@
 package io.viewstamp.statemachine.shards;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.viewstamp.statemachine.ShardAssertions.assertBalanced;
-import io.viewstamp.protocol.FeatureLevel;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;

@@ -60,7 +60,8 @@ class ShardDecisionTest {
 
         assertThat(applyDecision(handoff.toBuilder().setToken(token - 1))).isFalse();
         assertThat(applyDecision(handoff.toBuilder().setToken(0))).isFalse();
-        assertThat(applyDecision(handoff.toBuilder().setMemberId(handoff.getMemberId() + 1))).isFalse();
+        assertThat(applyDecision(handoff.toBuilder().setMemberId(handoff.getMemberId() + 1)))
+                .isFalse();
         assertThat(applyDecision(handoff.toBuilder().setWorkerId(12_345))).isFalse();
         assertThat(applyDecision(handoff.toBuilder().setShard(12))).isFalse();
         assertThat(applyDecision(handoff.toBuilder())).isTrue();

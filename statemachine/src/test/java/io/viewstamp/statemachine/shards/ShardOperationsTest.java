@@ -124,7 +124,8 @@ class ShardOperationsTest {
     @Test
     void pinDisplacesAnUnpinnedShardButNoPinnedOne() {
         fleet.shardCount = 2;
-        List<TestFleet.Member> members = fleet.start(2, id -> fleet.createJoin(id).setMaxShards(1));
+        List<TestFleet.Member> members =
+                fleet.start(2, id -> fleet.createJoin(id).setMaxShards(1));
         int first = members.getFirst().getShards().getFirst();
         int second = members.getLast().getShards().getFirst();
 

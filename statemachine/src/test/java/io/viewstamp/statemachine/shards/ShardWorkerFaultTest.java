@@ -1,11 +1,11 @@
 package io.viewstamp.statemachine.shards;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
 
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.TestFleet;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

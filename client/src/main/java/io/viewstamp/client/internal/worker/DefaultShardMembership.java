@@ -487,8 +487,10 @@ final class DefaultShardMembership implements ShardMembership {
         if (!leaving || !isMember || leaveSent) {
             return;
         }
-        LeaveShardSetRequest.Builder request =
-                LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference()).setFailed(hasFailed);
+        LeaveShardSetRequest.Builder request = LeaveShardSetRequest.newBuilder()
+                .setShardSet(shardSet)
+                .setSession(session.getReference())
+                .setFailed(hasFailed);
         // A close replaces the leave, so a failure is always reported here as well.
         if (grantsStopped == null && info != null && (hasFailed || !runningHolders.isEmpty())) {
             grantsStopped = new Signal();
