@@ -20,7 +20,7 @@ Only a catch-up was sliced, and the slicer timed the wrong thing: posting a resp
 
 **The window.** `DeliveryWindow` belongs to a loop. It charges each response an estimate (8 µs for a connection's first of an iteration, 0.5 µs, and 1 ns per byte), plus the measured
 time of each step. At half of the 4 ms window it sends a barrier through every loop, and the charge returns once all have flushed and polled. So the pace follows the real speed of the slowest loop,
-whatever the estimate's error. Namespaces that wait take turns of 250 µs. The window grows to a quarter of the barrier's round trip, up to 16 ms, so that a saturated node does not starve its streams.
+whatever the estimate's error. Namespaces that wait take turns of 250 µs. The window grows to a quarter of each loop's time in the barrier's round trip, up to 16 ms, so that a saturated node does not starve its streams.
 
 **Shared bytes.** A `SharedResponse` is a few fields for its receiver and an array for all. `EncodingCache` keeps up to 4 MiB per namespace for a second, so that streams in different slices share too.
 From 64 KiB on, a loop copies the array to direct memory once and writes slices of it. Smaller ones are copied into the connection's output buffer.
@@ -58,6 +58,7 @@ The same rule lets new observers share a whole table that is up to a second old 
 ## Costs
 
 - Released clients get the former format and no resumption. Their tables are shared and sliced too. Their reloading of a table above 4 MiB is their own bug, and remains.
+- The frames of a large event still cross the kernel once per receiver, and TLS encrypts each.
 - A stalled loop slows all deliveries of its node to one window per 64 ms.
 - A renewal's response still waits behind a large event on the same connection.
 - 8 bytes per shard for `proclaimRevision`, and 8 more for an observed set.
@@ -66,6 +67,7 @@ The same rule lets new observers share a whole table that is up to a second old 
 
 - The first version used revision 0 for "no table", and then -1, while the check of a position still compared with that constant. An empty position then counted as one at revision 0.
   The seeded test, which compares every complete table with the state, found it in 5 of 12 seeds.
+- The window first grew to a quarter of the round trip for the whole node, although its work is spread over all loops. An idle machine hid that; `fleet-small` showed it.
 - The client's first table had one level of chunks with 128 shards. With 5,000 routers in one JVM, every change then left 8 MB for the collector to copy, and its pauses were the whole tail of the router delay.
 
 The measurements are in [../experiments/fan-out.md](../experiments/fan-out.md).

@@ -16,11 +16,11 @@ public final class DeliveryWindow {
     private static final long MIN_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long MAX_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
 
-    /** The window grows with the length of the loops' iterations, so that busy loops do not starve the streams. */
+    /** The window is a quarter of each loop's time in a round trip, so that busy loops do not starve the streams. */
     private static final int ROUND_TRIP_TO_WINDOW_RATIO = 4;
 
     /** A stalled loop must not stop the delivery to the connections of the others. */
-    private static final long FLUSH_TIMEOUT_NANOS = ROUND_TRIP_TO_WINDOW_RATIO * MAX_WINDOW_NANOS;
+    private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
 
     private static final long TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long SYSTEM_CALL_NANOS = TimeUnit.MICROSECONDS.toNanos(8);
@@ -117,7 +117,9 @@ public final class DeliveryWindow {
             isFinished = true;
             isAwaitingFlush = false;
             windowNanos = Math.clamp(
-                    (loop.getNanoTime() - startNanos) / ROUND_TRIP_TO_WINDOW_RATIO, MIN_WINDOW_NANOS, MAX_WINDOW_NANOS);
+                    (loop.getNanoTime() - startNanos) * replicaLoops.size() / ROUND_TRIP_TO_WINDOW_RATIO,
+                    MIN_WINDOW_NANOS,
+                    MAX_WINDOW_NANOS);
             chargeTime(-coveredNanos);
             // The waiting streams go before new events, which could otherwise use up every window.
             drainSteps();
