@@ -6,7 +6,7 @@
 
 **Why it stayed open in 0.3.0.** The frame is rejected inside the decoder that gRPC constructs. A fix would have to parse and filter every frame of every connection before it. That was not attempted, because an error there could corrupt requests, whereas this bug only makes calls fail.
 
-**Fix.** The fear was too great. `IdleResetFilter` reads only the nine bytes of each frame header, copies nothing, and changes one byte: the type of such a
+**Fix.** The fear was too great. `IdleResetFilter` (now `Http2FrameScanner`) reads only the nine bytes of each frame header, copies nothing, and changes one byte: the type of such a
 RST_STREAM becomes an unknown one, which HTTP/2 ignores. It passes slices of the read buffer on, and holds back only an incomplete header.
 
-**Tests.** `EtcdProtocolTest.resetOfAnUnsentCallKeepsTheConnection`, and `IdleResetFilterTest` at every read size.
+**Tests.** `EtcdProtocolTest.resetOfAnUnsentCallKeepsTheConnection`, and `Http2FrameScannerTest` at every read size.

@@ -41,3 +41,10 @@ After a failed release, Go's `ResumeElection` sends nothing, and a keepalive mus
 A node removes the key of a Lock or Campaign that has failed, or the queue would wait for its lease. That deletion begins after the cancellation, so no ticket can precede it. A repeated call rewrites the key and thereby stops it; a read does not.
 In 0.3.0 the transaction of the Go client's recipes stopped it too, through the rewrite that the old guard added. That went with the guard, so an application that follows a failed server-side Lock with a client-side recipe on the same name and lease is now
 as exposed as with etcd. This is a choice: never removing a key that leads would close it, but would let each abandoned call block its lock for a lease's lifetime.
+
+## Review
+
+An independent tester (a model) checked these arguments. The first six hold. The last one was wrong about the options: the rewrite of 0.3.0 closes the case of the recipe at no such cost,
+and [is back](../bugs/etcd-withdrawal-after-adoption.md). Only the plain read remains an assumption.
+
+HTTP/1.1 does have one round trip before the final response: a redirect to a URL that names the ticket. It is no remedy, because a client that follows no redirects, such as curl by default, could then delete nothing.

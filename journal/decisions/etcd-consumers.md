@@ -42,7 +42,7 @@ A caller without a credential must not learn which namespaces exist, so it gets 
 ## Metadata
 
 Netty closes the connection when a header block exceeds the limit by a quarter, because it can no longer keep its HPACK state. Go's limit is 16 MiB, but a partial header block is in no budget
-and needs no credential, so the limit here is 64 KiB.
+and needs no credential, so the limit here is 64 KiB. That [was not enough](../bugs/etcd-stalled-headers-exhaust-memory.md), and partial headers now count against the buffer budget.
 
 ## Values
 

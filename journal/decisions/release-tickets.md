@@ -65,7 +65,7 @@ Tickets begin at feature level 4, because the calls through a node of 0.3.0 have
 | A guard that reaches level 4 late | It fails for every leased key, whatever its limit. |
 
 Nobody delays acquisitions any more, so during the upgrade a release under constant conflicts can fail after 7 s without effect. One gap remains: a primary of 0.3.0 keeps a new
-namespace at level 1 until it has heard from all nodes. A new node then lets recipe releases wait, but protects no short lease id, and does not rewrite a reacquired key. The upgrade guide names it.
+namespace at level 1 until it has heard from all nodes. A new node then lets recipe releases wait, but protects no short lease id, and does not rewrite a reacquired key. That gap was [closed later](../bugs/etcd-short-lease-below-level-three.md).
 
 A cluster of real processes with both releases ran 30 late releases under an old primary, 30 under a new one at level 3 and 30 at level 4: five kinds, through each node, with the
 acquisition through an old and a new node. None deleted the later acquisition, and each repeated release succeeded. Four clients made 5,701 acquisitions and releases without an error while the last two nodes were upgraded.

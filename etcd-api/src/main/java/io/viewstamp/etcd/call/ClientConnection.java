@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -32,6 +33,9 @@ public final class ClientConnection extends ChannelDuplexHandler {
     /** Applies while buffers are short. */
     private static final int MAX_EMPTY_CALL_COUNT = 128;
 
+    /** The memory that is counted for each connection covers headers of this size. */
+    private static final int INCLUDED_HEADER_BYTES = 8 * 1024;
+
     public final Channel channel;
     public final LoopConnections loopConnections;
     public final @Nullable Authenticator authenticator;
@@ -40,10 +44,12 @@ public final class ClientConnection extends ChannelDuplexHandler {
     final Set<CallListener<?, ?>> emptyCalls = new HashSet<>();
 
     private final Reservation unrequestedInput;
+    private final Reservation incompleteHeaders;
     private boolean isAuthenticated;
     private @Nullable ClientPings pings;
     private long transferredBytes;
     private long pendingBytesAtIntervalStart;
+    private long unwrittenBytesAtIntervalStart;
 
     public ClientConnection(Channel channel, LoopConnections loopConnections, @Nullable Authenticator authenticator) {
         this.channel = channel;
@@ -51,6 +57,24 @@ public final class ClientConnection extends ChannelDuplexHandler {
         this.authenticator = authenticator;
         isAuthenticated = authenticator == null;
         unrequestedInput = loopConnections.budget.createReservation(Priority.SHORT_CALL);
+        incompleteHeaders = loopConnections.budget.createReservation(Priority.LARGE_MESSAGE);
+    }
+
+    /**
+     * Reserves the memory that the HTTP decoder holds for headers, or closes the connection and returns false. The decoder must
+     * then free the excess at once, because the event loop may read thousands of other connections before it removes this one.
+     */
+    public boolean tryReserveHeaders(long sizeBytes) {
+        boolean isReserved = incompleteHeaders.tryResize(Math.max(0, sizeBytes - INCLUDED_HEADER_BYTES));
+        if (!isReserved) {
+            closeChannel();
+        }
+        return isReserved;
+    }
+
+    /** Returns true for a connection of the JSON gateway. */
+    boolean isHttp1() {
+        return channel.pipeline().get(Http2ConnectionHandler.class) == null;
     }
 
     public boolean isAuthenticated() {
@@ -108,6 +132,7 @@ public final class ClientConnection extends ChannelDuplexHandler {
         loopConnections.removeConnection(this);
         loopConnections.unauthenticatedConnections.setHeldBytes(this, 0);
         unrequestedInput.close();
+        incompleteHeaders.close();
     }
 
     @Override
@@ -127,7 +152,6 @@ public final class ClientConnection extends ChannelDuplexHandler {
         }
     }
 
-    /** HTTP/2 writes only what the socket and the client's flow-control window accept. */
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         countBytes(message);
@@ -149,17 +173,26 @@ public final class ClientConnection extends ChannelDuplexHandler {
     }
 
     private long sumPendingBytes() {
-        long pendingBytes = unrequestedInput.getSizeBytes();
+        long pendingBytes = unrequestedInput.getSizeBytes() + incompleteHeaders.getSizeBytes();
         for (CallListener<?, ?> listener : calls) {
             pendingBytes += listener.call.getTransferBytes();
         }
         return pendingBytes;
     }
 
+    /** Returns what the socket has not accepted yet. The JSON gateway passes a whole response to the channel at once. */
+    private long getUnwrittenBytes() {
+        ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+        return output == null ? 0 : output.totalPendingWriteBytes() - output.currentProgress();
+    }
+
     /** Starts the next interval, and returns true if the connection was stalled in the last one. */
     boolean finishInterval() {
         reserveUnrequestedInput();
         long pendingBytes = sumPendingBytes();
+        long unwrittenBytes = getUnwrittenBytes();
+        transferredBytes = Math.max(0, transferredBytes - unwrittenBytes + unwrittenBytesAtIntervalStart);
+        unwrittenBytesAtIntervalStart = unwrittenBytes;
         boolean isStalled =
                 transferredBytes * MAX_TRANSFER_INTERVAL_COUNT < Math.min(pendingBytes, pendingBytesAtIntervalStart);
         pendingBytesAtIntervalStart = pendingBytes;

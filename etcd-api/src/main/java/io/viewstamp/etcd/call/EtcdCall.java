@@ -124,6 +124,11 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
         return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE)).arePingsStalled();
     }
 
+    /** Returns true if the JSON gateway encodes this call's responses. */
+    public boolean isJson() {
+        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE)).isHttp1();
+    }
+
     void markAsWrite() {
         isWrite = true;
     }

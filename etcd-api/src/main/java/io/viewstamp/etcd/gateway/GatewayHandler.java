@@ -12,22 +12,23 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EncodedRequest;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,24 +45,28 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
 
     private final Function<String, ServerMethodDefinition<EncodedRequest, ?>> methodsByName;
     private final Attributes attributes;
+    private final RequestDecoder decoder;
     private final @Nullable String connectionRefusal;
     private @Nullable HttpExchange exchange;
     private @Nullable GatewayCall<?> call;
-    private boolean discardsInput;
 
     /** @param connectionRefusal the answer to the first request, if the node has no capacity for the connection */
     public GatewayHandler(
             Function<String, ServerMethodDefinition<EncodedRequest, ?>> methodsByName,
             Attributes attributes,
-            @Nullable String connectionRefusal) {
+            @Nullable String connectionRefusal,
+            int maxHeaderBytes) {
         this.methodsByName = methodsByName;
         this.attributes = attributes;
         this.connectionRefusal = connectionRefusal;
+        decoder = new RequestDecoder(
+                maxHeaderBytes, Objects.requireNonNull(attributes.get(ClientConnection.ATTRIBUTE))::tryReserveHeaders);
     }
 
-    public void appendTo(ChannelPipeline pipeline, int maxHeaderBytes) {
+    public void appendTo(ChannelPipeline pipeline) {
         pipeline.addLast(
-                new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(maxHeaderBytes)),
+                decoder,
+                new HttpResponseEncoder(),
                 new HttpServerKeepAliveHandler(),
                 new HttpServerExpectContinueHandler(),
                 this);
@@ -69,7 +74,7 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
-        if (discardsInput) {
+        if (decoder.discardsInput()) {
             return;
         }
         if (message instanceof HttpRequest request) {
@@ -92,7 +97,7 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
         }
         call = null;
         if (request.decoderResult().isFailure()) {
-            exchange = new HttpExchange(context, HttpVersion.HTTP_1_1);
+            exchange = new HttpExchange(context, HttpVersion.HTTP_1_1, false);
             closeAfterResponse(exchange);
             sendError(
                     exchange,
@@ -101,7 +106,8 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
                             + request.decoderResult().cause().getMessage());
             return;
         }
-        exchange = new HttpExchange(context, request.protocolVersion());
+        exchange = new HttpExchange(
+                context, request.protocolVersion(), request.method().equals(HttpMethod.HEAD));
         if (connectionRefusal != null) {
             closeAfterResponse(exchange);
             sendError(exchange, Status.RESOURCE_EXHAUSTED, connectionRefusal);
@@ -114,7 +120,7 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
     }
 
     private void closeAfterResponse(HttpExchange lastExchange) {
-        discardsInput = true;
+        decoder.discardInput();
         lastExchange.closeConnectionAfterResponse();
     }
 

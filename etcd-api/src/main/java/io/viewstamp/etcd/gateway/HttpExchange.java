@@ -21,15 +21,20 @@ import java.util.function.LongConsumer;
 /** Writes the response to one HTTP request, at once or as a stream of chunks. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpExchange {
+    /** Netty's own growth would allocate up to 4 MiB more than a body needs. */
+    private static final int MAX_GROWTH_BYTES = 128 * 1024;
+
     private final ChannelHandlerContext context;
     private final HttpVersion version;
+    private final boolean isHeadRequest;
     private boolean isStreaming;
     private boolean isFinished;
     private boolean closesConnection;
 
-    HttpExchange(ChannelHandlerContext context, HttpVersion version) {
+    HttpExchange(ChannelHandlerContext context, HttpVersion version, boolean isHeadRequest) {
         this.context = context;
         this.version = version;
+        this.isHeadRequest = isHeadRequest;
     }
 
     /** Returns true once the socket has accepted the whole response. */
@@ -52,6 +57,9 @@ final class HttpExchange {
             body.writeTo(new ByteBufOutputStream(buffer) {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
+                    if (length > buffer.writableBytes()) {
+                        buffer.capacity(buffer.writerIndex() + length + Math.min(buffer.capacity(), MAX_GROWTH_BYTES));
+                    }
                     super.write(bytes, offset, length);
                     reserveBytes.accept(buffer.capacity());
                 }
@@ -71,6 +79,9 @@ final class HttpExchange {
         HttpResponse response = new DefaultFullHttpResponse(version, status, body);
         response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
         HttpUtil.setContentLength(response, body.readableBytes());
+        if (isHeadRequest) {
+            body.skipBytes(body.readableBytes());
+        }
         return finishResponse(response);
     }
 

@@ -18,6 +18,7 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.RenewSessionsRequest;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,18 +51,29 @@ public final class Keyspace {
     private final Namespace namespace;
     private final long clusterId;
     private final long memberId;
+
+    /** Shared with the views of {@link #withDeadline}. */
+    private final AtomicInteger knownFeatureLevel;
+
     private @Nullable IsolationDetector isolationDetector;
 
     public Keyspace(EventLoop loop, Admin admin, Namespace namespace, ClusterStatus status, String nodeName) {
-        this(loop, admin, namespace, status.getClusterId(), computeMemberId(nodeName));
+        this(loop, admin, namespace, status.getClusterId(), computeMemberId(nodeName), new AtomicInteger());
     }
 
-    private Keyspace(EventLoop loop, Admin admin, Namespace namespace, long clusterId, long memberId) {
+    private Keyspace(
+            EventLoop loop,
+            Admin admin,
+            Namespace namespace,
+            long clusterId,
+            long memberId,
+            AtomicInteger knownFeatureLevel) {
         this.loop = loop;
         this.admin = admin;
         this.namespace = namespace;
         this.clusterId = clusterId;
         this.memberId = memberId;
+        this.knownFeatureLevel = knownFeatureLevel;
     }
 
     /** Returns a positive number, because some clients parse member ids as signed. */
@@ -107,7 +120,8 @@ public final class Keyspace {
                         admin,
                         namespace.withTimeout(Duration.ofNanos(Math.max(1, remainingNanos))),
                         clusterId,
-                        memberId);
+                        memberId,
+                        knownFeatureLevel);
     }
 
     /** Reads the current state of keys or leases, after each pending release of them has executed or lost its ticket. */
@@ -118,6 +132,17 @@ public final class Keyspace {
     /** Ignores pending releases, so the result must not tell a client that it still has a key or lease. */
     public CompletableFuture<Response> read(Request.Builder request) {
         return namespace.getRaw().call(request.build());
+    }
+
+    /** Reads the namespace's feature level, unless an earlier read has shown that the upgrade from 0.3.0 is complete. */
+    public CompletableFuture<Integer> fetchFeatureLevel() {
+        if (knownFeatureLevel.get() >= FeatureLevel.RELEASE_TICKETS) {
+            return CompletableFuture.completedFuture(knownFeatureLevel.get());
+        }
+        return fetchInfo().thenApply(info -> {
+            knownFeatureLevel.set(info.getFeatureLevel());
+            return info.getFeatureLevel();
+        });
     }
 
     /** Lets the calls that wait for the unused {@code ticket} proceed. If this request fails, the ticket expires. */

@@ -30,9 +30,13 @@ public final class RangeCall {
     /** The objects that hold one key of the first page. */
     private static final long KEY_OVERHEAD_BYTES = 150;
 
+    /** The field names and numbers of one key in JSON. */
+    private static final long JSON_KEY_OVERHEAD_BYTES = 160;
+
     private final Keyspace keyspace;
     private final RangeRequest request;
     private final long maxPageBytes;
+    private final boolean isJson;
     private final LongConsumer reserveBytes;
     private final Etcd.RangeResponse.Builder response = Etcd.RangeResponse.newBuilder();
     private final List<ByteString> encodedPages = new ArrayList<>(0);
@@ -42,15 +46,22 @@ public final class RangeCall {
 
     /**
      * @param budgetBytes the node's buffer budget, half of which a response with a limit may take
+     * @param isJson the budget must also hold the response as JSON text
      * @param reserveBytes receives the growing heap size of the response, and throws to end the read
      */
-    public RangeCall(Keyspace keyspace, Etcd.RangeRequest etcdRequest, long budgetBytes, LongConsumer reserveBytes) {
+    public RangeCall(
+            Keyspace keyspace,
+            Etcd.RangeRequest etcdRequest,
+            long budgetBytes,
+            boolean isJson,
+            LongConsumer reserveBytes) {
         RangeRequest.Builder range = NativeRequests.toRange(etcdRequest);
         // Only in key order does the last key of a page determine the next page.
         this.request = range.setRequireComplete(range.getSortTarget() != RangeRequest.SortTarget.KEY)
                 .build();
         this.keyspace = keyspace;
         this.maxPageBytes = Math.min(budgetBytes / 2, MAX_MESSAGE_BYTES);
+        this.isJson = isJson;
         this.reserveBytes = reserveBytes;
     }
 
@@ -100,7 +111,7 @@ public final class RangeCall {
         }
         receivedBytes += page.getSerializedSize();
         // A client that sets a limit reads in pages and follows the flag "more". Any other would ignore the flag.
-        if (request.getLimit() > 0 && receivedBytes + page.getSerializedSize() > maxPageBytes) {
+        if (request.getLimit() > 0 && estimateBytesWithNextPage(page) > maxPageBytes) {
             return finishResponse(page);
         }
         if (receivedBytes > MAX_MESSAGE_BYTES) {
@@ -115,6 +126,13 @@ public final class RangeCall {
             encodedPages.add(chunk.build().toByteString());
             return readPagesAfter(nextPage);
         });
+    }
+
+    /** Assumes that the next page is as large as {@code lastPage}. Base64 takes 4 bytes for 3. */
+    private long estimateBytesWithNextPage(RangeResponse lastPage) {
+        long messageBytes = receivedBytes + lastPage.getSerializedSize();
+        long keyCount = receivedKeyCount + lastPage.getKeyValuesCount();
+        return messageBytes + (isJson ? messageBytes * 4 / 3 + keyCount * JSON_KEY_OVERHEAD_BYTES : 0);
     }
 
     private CompletableFuture<Etcd.RangeResponse> finishResponse(RangeResponse lastPage) {

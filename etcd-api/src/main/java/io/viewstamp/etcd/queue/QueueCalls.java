@@ -32,6 +32,10 @@ public final class QueueCalls {
         return name.concat(SEPARATOR).concat(ByteString.copyFromUtf8(Long.toString(lease, 16)));
     }
 
+    static boolean isCandidateKey(ByteString key, long lease) {
+        return key.endsWith(getCandidateKey(ByteString.EMPTY, lease));
+    }
+
     public static TxnOperation.Builder selectKey(ByteString key) {
         return TxnOperation.newBuilder()
                 .setRange(RangeRequest.newBuilder().setKey(key).setKeysOnly(true));

@@ -10,11 +10,13 @@ import io.viewstamp.etcd.kv.EtcdResponses;
 import io.viewstamp.etcd.kv.KeyCalls;
 import io.viewstamp.etcd.kv.NativeRequests;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.etcd.queue.ClientRecipes;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
@@ -79,14 +81,16 @@ public final class ReleaseCall {
 
     /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction. */
     public CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
-        return KeyCalls.executeTxn(keyspace, request, this::executeDeletions);
+        return KeyCalls.executeTxn(
+                keyspace,
+                request,
+                command -> ClientRecipes.executeWithRewrites(request, command, this::executeDeletions));
     }
 
     private CompletableFuture<Etcd.HeaderResponse> executeForHeader(Command.Builder command) {
         return executeInOrder(command.build()).thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
     }
 
-    /** A first attempt without a ticket deletes only keys that never had a lease, however late it executes. */
     private CompletableFuture<CommandResult> executeDeletions(Command.Builder builder) {
         Command command = builder.build();
         List<DeleteRangeRequest> deletions = TxnOperations.listDeletions(command);
@@ -96,6 +100,18 @@ public final class ReleaseCall {
         if (deletions.stream().anyMatch(ReleaseCall::isProbablyLeased)) {
             return executeInOrder(command);
         }
+        if (deletions.stream().allMatch(deletion -> countLeaseDigits(deletion) == 0)) {
+            return attemptWithoutTicket(command);
+        }
+        // A lower level ignores the guard of that attempt. 0.3.0 protects NAME/LEASE there too, so it must wait.
+        return keyspace.fetchFeatureLevel()
+                .thenCompose(level -> level < FeatureLevel.ACQUISITION_LIMITS
+                        ? executeInOrder(command)
+                        : attemptWithoutTicket(command));
+    }
+
+    /** The first attempt deletes only keys that never had a lease, however late it executes. */
+    private CompletableFuture<CommandResult> attemptWithoutTicket(Command command) {
         Request.Builder extraFields = Request.newBuilder();
         extraFields.getWriteBuilder().getCommandBuilder().setMaxAcquisitionRevision(0);
         return Futures.recoverFrom(
@@ -111,13 +127,20 @@ public final class ReleaseCall {
 
     /** Saves the first attempt for the keys of common lock recipes. A wrong guess costs only time. */
     private static boolean isProbablyLeased(DeleteRangeRequest deletion) {
+        return countLeaseDigits(deletion) >= MIN_LEASE_DIGIT_COUNT
+                || (deletion.getRangeEnd().isEmpty() && deletion.getKey().startsWith(PYTHON_LOCK_PREFIX));
+    }
+
+    /** Returns the digit count of LEASE if {@code deletion} has the single key NAME/LEASE, and otherwise 0. */
+    private static int countLeaseDigits(DeleteRangeRequest deletion) {
         ByteString key = deletion.getKey();
         int start = key.size();
         while (start > 0 && HexFormat.isHexDigit(key.byteAt(start - 1))) {
             start--;
         }
-        boolean endsWithLease =
-                start > 0 && key.byteAt(start - 1) == '/' && key.size() - start >= MIN_LEASE_DIGIT_COUNT;
-        return deletion.getRangeEnd().isEmpty() && (endsWithLease || key.startsWith(PYTHON_LOCK_PREFIX));
+        int separatorIndex = start > 0 && key.byteAt(start - 1) == '-' ? start - 2 : start - 1;
+        return deletion.getRangeEnd().isEmpty() && separatorIndex >= 0 && key.byteAt(separatorIndex) == '/'
+                ? key.size() - start
+                : 0;
     }
 }

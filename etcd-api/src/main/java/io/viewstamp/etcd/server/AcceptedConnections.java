@@ -98,7 +98,8 @@ final class AcceptedConnections extends ServerTransportFilter {
         channel.closeFuture().addListener(_ -> admissions.remove(endpoints, admission));
         channel.pipeline()
                 .addLast(new ProtocolDetector(
-                        () -> channel.pipeline().addLast(new IdleResetFilter(), grpcInitializer),
+                        () -> channel.pipeline()
+                                .addLast(new Http2FrameScanner(connection::tryReserveHeaders), grpcInitializer),
                         () -> addGateway(admission, router)));
         if (!isAdmitted) {
             addRefusedConnection(connection);
@@ -116,8 +117,12 @@ final class AcceptedConnections extends ServerTransportFilter {
                 .set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, channel.remoteAddress())
                 .build();
         String refusal = admission.isAdmitted ? null : budget.getTotal().describeRefusal();
-        new GatewayHandler(router::getMethod, addAttributes(addresses, admission.connection), refusal)
-                .appendTo(channel.pipeline(), EtcdServer.MAX_METADATA_BYTES);
+        new GatewayHandler(
+                        router::getMethod,
+                        addAttributes(addresses, admission.connection),
+                        refusal,
+                        EtcdServer.MAX_METADATA_BYTES)
+                .appendTo(channel.pipeline());
     }
 
     private void addRefusedConnection(ClientConnection connection) {

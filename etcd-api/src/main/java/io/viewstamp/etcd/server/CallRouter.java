@@ -75,7 +75,11 @@ final class CallRouter extends HandlerRegistry {
                         keyspace,
                         _ -> Access.READ,
                         (view, range) -> new RangeCall(
-                                        view, range, call.getBudget().getLimitBytes(), call::reserveResponse)
+                                        view,
+                                        range,
+                                        call.getBudget().getLimitBytes(),
+                                        call.isJson(),
+                                        call::reserveResponse)
                                 .readRange()));
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
         addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);

@@ -3,11 +3,7 @@ package io.viewstamp.etcd.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Attributes;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.ServerCall;
-import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
@@ -18,12 +14,11 @@ import io.viewstamp.client.RawNamespace;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.budget.BufferBudget;
 import io.viewstamp.etcd.call.ClientConnection;
-import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.call.LoopConnections;
+import io.viewstamp.etcd.call.StubCall;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
-import io.viewstamp.etcd.server.EtcdServer;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.ResourceBudget;
@@ -104,7 +99,12 @@ class QueueBudgetTest {
                 ClusterStatus.getDefaultInstance(),
                 "n1");
         handler = new QueueHandler.Campaign(
-                new EtcdCall<>(new StubCall(), headers, connections, BufferBudget.Priority.LONG_CALL), keyspace);
+                new EtcdCall<>(
+                        new StubCall<>(EtcdMethods.CAMPAIGN, new ClientConnection(channel, connections, null)),
+                        headers,
+                        connections,
+                        BufferBudget.Priority.LONG_CALL),
+                keyspace);
         handler.call.reserveParsedRequest(VALUE_BYTES);
         handler.onRequest(Etcd.CampaignRequest.newBuilder()
                 .setName(ByteString.copyFromUtf8(name))
@@ -132,36 +132,5 @@ class QueueBudgetTest {
 
     private static <T> T createStub(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-    }
-
-    private final class StubCall extends ServerCall<EncodedRequest, Etcd.CampaignResponse> {
-        @Override
-        public void request(int messageCount) {}
-
-        @Override
-        public void sendHeaders(Metadata responseHeaders) {}
-
-        @Override
-        public void sendMessage(Etcd.CampaignResponse response) {}
-
-        @Override
-        public void close(Status status, Metadata trailers) {}
-
-        @Override
-        public boolean isCancelled() {
-            return false;
-        }
-
-        @Override
-        public Attributes getAttributes() {
-            return Attributes.newBuilder()
-                    .set(ClientConnection.ATTRIBUTE, new ClientConnection(channel, connections, null))
-                    .build();
-        }
-
-        @Override
-        public MethodDescriptor<EncodedRequest, Etcd.CampaignResponse> getMethodDescriptor() {
-            return EncodedRequest.deferParsing(EtcdMethods.CAMPAIGN, EtcdServer.MAX_MESSAGE_BYTES);
-        }
     }
 }

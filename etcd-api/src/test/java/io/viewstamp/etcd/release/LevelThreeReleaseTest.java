@@ -3,12 +3,22 @@ package io.viewstamp.etcd.release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.budget.BufferBudget;
+import io.viewstamp.etcd.call.ClientConnection;
+import io.viewstamp.etcd.call.EtcdCall;
+import io.viewstamp.etcd.call.LoopConnections;
+import io.viewstamp.etcd.call.StubCall;
 import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
@@ -16,6 +26,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionRef;
@@ -25,6 +36,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The namespace advances its revision during each PING, and reports a conflict for each command. */
 class LevelThreeReleaseTest {
@@ -39,6 +52,9 @@ class LevelThreeReleaseTest {
 
     private final RawNamespace raw = createStub(RawNamespace.class, (_, method, arguments) -> {
         if (method.getName().equals("call")) {
+            if (((Request) arguments[0]).hasAcquireTicket()) {
+                return CompletableFuture.failedFuture(ViewstampException.of(FailureCode.INVALID_ARGUMENT, "unknown"));
+            }
             return CompletableFuture.completedFuture(Response.newBuilder()
                     .setGetSession(SessionInfo.newBuilder().setGeneration(GENERATION))
                     .build());
@@ -60,17 +76,13 @@ class LevelThreeReleaseTest {
                             .setRevision(revision)
                             .setFeatureLevel(featureLevel)
                             .build()));
-    private final LevelThreeRelease release = new LevelThreeRelease(
-            new Keyspace(
-                    createStub(EventLoop.class, (_, _, _) -> null),
-                    createStub(Admin.class, (_, _, _) -> null),
-                    namespace,
-                    ClusterStatus.getDefaultInstance(),
-                    "n1"),
-            () -> {
-                revision++;
-                return CompletableFuture.completedFuture(true);
-            });
+    private final EventLoop loop = createStub(EventLoop.class, (_, _, _) -> null);
+    private final Keyspace keyspace = new Keyspace(
+            loop, createStub(Admin.class, (_, _, _) -> null), namespace, ClusterStatus.getDefaultInstance(), "n1");
+    private final LevelThreeRelease release = new LevelThreeRelease(keyspace, () -> {
+        revision++;
+        return CompletableFuture.completedFuture(true);
+    });
 
     @Test
     void eachAttemptIsLimitedToWhatPrecededItsPing() {
@@ -92,6 +104,28 @@ class LevelThreeReleaseTest {
         assertThatThrownBy(release.attemptCommand(REVOCATION)::join).hasMessageContaining("feature_level");
 
         assertThat(commands).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lock/c, false", "lock/-c, false", "lock/123456789abc, false", "/locks/name, false", "data, true"})
+    void deletionOfALockKeyIsNotSubmittedAtALevelThatIgnoresItsGuard(String key, boolean isSubmitted) {
+        featureLevel = FeatureLevel.INITIAL;
+        BufferBudget budget = new BufferBudget(new ResourceBudget("buffer_bytes", "n1", 1_000_000));
+        LoopConnections connections = new LoopConnections(loop, null, budget, 1);
+        EtcdCall<?> call = new EtcdCall<>(
+                new StubCall<>(
+                        EtcdMethods.DELETE_RANGE, new ClientConnection(new EmbeddedChannel(), connections, null)),
+                new Metadata(),
+                connections,
+                BufferBudget.Priority.SHORT_CALL);
+
+        CompletableFuture<?> deletion = new ReleaseCall(keyspace, call)
+                .deleteRange(Etcd.DeleteRangeRequest.newBuilder()
+                        .setKey(ByteString.copyFromUtf8(key))
+                        .build());
+
+        assertThat(deletion).isNotDone();
+        assertThat(commands).hasSize(isSubmitted ? 1 : 0);
     }
 
     private static <T> T createStub(Class<T> type, InvocationHandler handler) {

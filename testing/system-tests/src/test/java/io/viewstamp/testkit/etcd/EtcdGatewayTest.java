@@ -259,6 +259,21 @@ class EtcdGatewayTest {
         assertThat(exchangeText("PRIVATE\r\n\r\n")).contains(" 400 ", "malformed");
     }
 
+    @Test
+    void headRequestGetsTheLengthButNoBody() throws IOException {
+        assertThat(exchangeText("HEAD /health HTTP/1.0\r\n\r\n"))
+                .contains(" 200 ", "content-length: 30")
+                .endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void requestWithLargeHeadersIsServed() {
+        try (GatewayClient client =
+                new GatewayClient(address, "viewstamp-namespace", keys.getName(), "padding", "x".repeat(60_000))) {
+            assertThat(client.post("/v3/kv/put", "{'key':<a>}").status()).isEqualTo(200);
+        }
+    }
+
     private static String exchangeText(String request) throws IOException {
         HostAndPort listener = HostAndPort.parse(address);
         try (Socket socket = new Socket(listener.host(), listener.port())) {

@@ -275,7 +275,7 @@ class EtcdLateReleaseTest extends EtcdClusterTest {
         Etcd.LeaseId lease = Etcd.LeaseId.newBuilder().setId(lock.getLease()).build();
         Runnable acquire = () -> client.call(EtcdMethods.LOCK, lock);
 
-        runAbandonedRelease(caller -> caller.call(EtcdMethods.LEASE_REVOKE, lease), acquire);
+        runAbandonedRelease(caller -> caller.call(EtcdMethods.LEASE_REVOKE, lease), acquire, acquire);
         assertThat(keys.list("lock/").entries()).hasSize(1);
 
         client.call(EtcdMethods.LEASE_REVOKE, lease);

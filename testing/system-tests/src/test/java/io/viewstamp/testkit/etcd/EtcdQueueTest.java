@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lock calls and acquisitions that are repeated, cancelled or delayed. */
 class EtcdQueueTest extends EtcdClusterTest {
@@ -63,6 +65,66 @@ class EtcdQueueTest extends EtcdClusterTest {
         }
     }
 
+    /** The second waiter's key is not adopted. Its removal shows that the node has handled both cancellations. */
+    @ParameterizedTest
+    @ValueSource(longs = {12, -12, 81985529216486895L})
+    void failedLockKeepsAKeyThatAClientRecipeHasAdopted(long lease) {
+        client.call(EtcdMethods.LOCK, createLockRequest());
+        client.call(
+                EtcdMethods.LEASE_GRANT,
+                Etcd.LeaseGrantRequest.newBuilder()
+                        .setId(lease)
+                        .setTtlSeconds(600)
+                        .build());
+        Etcd.LockRequest abandonedLock = createLockRequest();
+        ByteString adoptedKey = copyFromUtf8("lock/" + Long.toString(lease, 16));
+        String abandonedKey = "lock/" + Long.toHexString(abandonedLock.getLease());
+        try (EtcdClient other = connectToOtherNode()) {
+            try (EtcdClient waiters = new EtcdClient(backup.getEtcdAddress(), namespace)) {
+                waiters.startCall(
+                        EtcdMethods.LOCK,
+                        abandonedLock.toBuilder().setLease(lease).build(),
+                        1);
+                waiters.startCall(EtcdMethods.LOCK, abandonedLock, 1);
+                Polling.waitUntil(
+                        "the waiters' keys",
+                        EtcdClient.TIMEOUT,
+                        () -> keys.list("lock/").entries().size() == 3);
+                backup.pause();
+            }
+            assertThat(other.call(EtcdMethods.TXN, createAcquisition(adoptedKey, lease))
+                            .getSucceeded())
+                    .isFalse();
+        }
+
+        backup.resume();
+        Polling.waitUntil(
+                "the withdrawal",
+                EtcdClient.TIMEOUT,
+                () -> keys.get(abandonedKey).isEmpty());
+        waitForDelayedCalls();
+
+        assertThat(keys.get(adoptedKey)).isPresent();
+    }
+
+    @Test
+    void largestRewrittenAcquisitionStaysWithinTheLimits() {
+        long lease = client.grantLease(600);
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        for (int index = 0; index < 64; index++) {
+            txn.mergeFrom(
+                    createAcquisition(copyFromUtf8("k".repeat(2900) + index + "/" + Long.toHexString(lease)), lease));
+            txn.addCompareBuilder().setKey(copyFromUtf8("absent")).setVersion(0);
+        }
+        Etcd.TxnRequest acquisition = txn.clearFailure().build();
+        long revision = client.call(EtcdMethods.TXN, acquisition).getHeader().getRevision();
+
+        Etcd.TxnResponse response = client.call(EtcdMethods.TXN, acquisition);
+
+        assertThat(response.getHeader().getRevision()).isEqualTo(revision + 1);
+        assertThat(response.getResponsesList()).isEmpty();
+    }
+
     @Test
     void repeatedAcquisitionKeepsItsKeyAndItsResponses() {
         long lease = client.grantLease(600);
@@ -72,7 +134,9 @@ class EtcdQueueTest extends EtcdClusterTest {
         Etcd.TxnResponse response = client.call(EtcdMethods.TXN, acquisition);
 
         assertThat(response.getSucceeded()).isFalse();
-        assertThat(response.getHeader().getRevision()).isEqualTo(revision);
+        assertThat(response.getHeader().getRevision())
+                .isEqualTo(revision + 1)
+                .isEqualTo(response.getResponses(0).getRange().getKvs(0).getModRevision());
         assertThat(response.getResponsesList())
                 .map(result -> result.getRange().getKvs(0))
                 .map(stored -> List.of(stored.getCreateRevision(), stored.getLease(), stored.getValue()))

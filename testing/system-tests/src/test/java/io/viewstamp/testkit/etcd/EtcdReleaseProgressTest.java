@@ -60,6 +60,129 @@ class EtcdReleaseProgressTest extends EtcdClusterTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"resignation", "deletion", "transaction"})
+    void releaseAmongFrequentPutsDeletesItsKey(String releaseKind) {
+        long lease = client.grantLease(600);
+        Etcd.LeaderKey leader = client.call(
+                        EtcdMethods.CAMPAIGN,
+                        Etcd.CampaignRequest.newBuilder()
+                                .setName(copyFromUtf8("election"))
+                                .setLease(lease)
+                                .build())
+                .getLeader();
+        Etcd.DeleteRangeRequest deletion =
+                Etcd.DeleteRangeRequest.newBuilder().setKey(leader.getKey()).build();
+
+        runAmongContenders(() -> client.call(EtcdMethods.PUT, createLeasedPut(leader.getKey(), lease)), distant -> {
+            Etcd.ResponseHeader header = switch (releaseKind) {
+                case "resignation" ->
+                    distant.call(
+                                    EtcdMethods.RESIGN,
+                                    Etcd.ResignRequest.newBuilder()
+                                            .setLeader(leader)
+                                            .build())
+                            .getHeader();
+                case "deletion" ->
+                    distant.call(EtcdMethods.DELETE_RANGE, deletion).getHeader();
+                default ->
+                    distant.call(
+                                    EtcdMethods.TXN,
+                                    Etcd.TxnRequest.newBuilder()
+                                            .addSuccess(
+                                                    Etcd.RequestOp.newBuilder().setDeleteRange(deletion))
+                                            .build())
+                            .getHeader();
+            };
+
+            assertThat(countKeys(leader.getKey(), header.getRevision() - 1)).isOne();
+            assertThat(countKeys(leader.getKey(), header.getRevision())).isZero();
+        });
+    }
+
+    private long countKeys(ByteString key, long revision) {
+        return client.call(
+                        EtcdMethods.RANGE,
+                        Etcd.RangeRequest.newBuilder()
+                                .setKey(key)
+                                .setRevision(revision)
+                                .build())
+                .getCount();
+    }
+
+    /** python-etcd3 releases its lock only if the key still has its own value. */
+    @Test
+    void releaseOfAFormerHolderEndsAlthoughTheHolderKeepsChanging() {
+        ByteString key = copyFromUtf8("/locks/name");
+        Etcd.TxnRequest.Builder release = Etcd.TxnRequest.newBuilder();
+        release.addCompareBuilder()
+                .setKey(key)
+                .setTarget(Etcd.Compare.Target.VALUE)
+                .setValue(copyFromUtf8("former"));
+        release.addSuccessBuilder().getDeleteRangeBuilder().setKey(key);
+
+        runAmongContenders(
+                () -> {
+                    keys.delete(key);
+                    client.call(EtcdMethods.PUT, createLeasedPut(key, client.grantLease(600)));
+                },
+                distant -> assertThat(
+                                distant.call(EtcdMethods.TXN, release.build()).getSucceeded())
+                        .isFalse());
+    }
+
+    /** The deletion is still open, so it is concurrent with the acquisition. Its response must show which came first. */
+    @Test
+    void deletionReportsAnAcquisitionThatBeganDuringItsCall() {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        CompletableFuture<Long> acquisitionRevision = new CompletableFuture<>();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    if (!acquisitionRevision.isDone()) {
+                        keys.delete(key);
+                        acquisitionRevision.complete(
+                                client.call(EtcdMethods.LOCK, lock).getHeader().getRevision());
+                    }
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            Etcd.DeleteRangeResponse response = distant.call(
+                    EtcdMethods.DELETE_RANGE,
+                    Etcd.DeleteRangeRequest.newBuilder()
+                            .setKey(key)
+                            .setPrevKv(true)
+                            .build());
+
+            assertThat(response.getPrevKvsList())
+                    .map(Etcd.KeyValue::getCreateRevision)
+                    .containsExactly(acquisitionRevision.join());
+            assertThat(response.getHeader().getRevision()).isEqualTo(acquisitionRevision.join() + 1);
+            assertThat(keys.get(key)).isEmpty();
+        }
+    }
+
+    /** Each detachment makes the rewritten key look as if it might have had a lease. */
+    @Test
+    void detachmentsOfOtherKeysDoNotStarveADeletion() {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("counter");
+
+        runAmongContenders(
+                () -> {
+                    client.call(EtcdMethods.PUT, createLeasedPut(key, 0));
+                    client.call(EtcdMethods.PUT, createLeasedPut(copyFromUtf8("other"), lease));
+                    client.call(EtcdMethods.PUT, createLeasedPut(copyFromUtf8("other"), 0));
+                    client.call(EtcdMethods.PUT, createLeasedPut(key, 0));
+                },
+                distant -> assertThat(distant.call(
+                                        EtcdMethods.DELETE_RANGE,
+                                        Etcd.DeleteRangeRequest.newBuilder()
+                                                .setKey(key)
+                                                .build())
+                                .getDeleted())
+                        .isOne());
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leaseThatKeepsAcquiringLocksCanBeRevoked(boolean usesLockService) {
         Etcd.LockRequest lock = createLockRequest();
