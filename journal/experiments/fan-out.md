@@ -17,6 +17,8 @@ Three nodes and all client processes shared four cores of a machine whose load a
 With SIGKILL instead of the orderly stop, the same four cores missed the reproduction's limit of 1 s once: the slowest call took 1,312 ms at a load average of 105, with 11 MB and no lost grant.
 A profile of such a kill had no hot spot. All 4,000 clients lose a connection at the same moment. On eight shared cores (load average 55) the kill passed with 665 ms.
 
+With 65,536 shards and 1,000 routers on the four cores, a table took 229 kB on the wire and a router about 1 MB of heap. An orderly stop and a kill each sent at most 1 MB in all, and cost no grant at a TTL of 2 s.
+
 ## Each change by itself
 
 The same four cores, one run each. Bytes are reliable; latencies vary with the machine's load, which is in brackets.
