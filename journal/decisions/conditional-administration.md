@@ -17,6 +17,8 @@ A namespace has one `settings_version`. Every successful administrative command 
 | One version, and a conflict is an error | Twenty parallel drains of a deployment would mostly fail. |
 | One version, and a client that still waits reads it again | Chosen. A call that has not returned is concurrent with the other one, so either order is right. |
 
+Drains, resumptions and unpins do not conflict with their own kind, and other conflicts are followed by a random delay, since [300 simultaneous commands timed out](../bugs/administrative-commands-starve-each-other.md).
+
 The cost is one read before each command. One client runs its commands on a namespace one at a time, so that a repetition cannot overtake a later command; a queued command takes the version from its predecessor and needs no read.
 They no longer keep their order with the client's other writes. Below level 4, and from earlier clients, commands stay unconditional, but from level 4 they raise the version.
 

@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
  * An operator's commands on one shard set, which need the admin right on its namespace. Each returns the revision at
  * which the new assignment was committed; the handoffs follow. A worker is named by its instance id, or else its
  * name, or else its session id. One client's commands on a namespace run one at a time, in call order, and a command
- * that has timed out never undoes a later one.
+ * that has timed out never undoes a later one. Simultaneous resizes, moves and evictions of many clients delay each other,
+ * so send a large number of those through one client.
  */
 public interface ShardSetAdmin {
     /** Changes the shard count. Workers need no restart, and may go on joining with an earlier count. */

@@ -120,7 +120,7 @@ public final class DefaultClient implements ViewstampClient {
         runCloseStep(() -> {
             listSessions().forEach(session -> session.end(LossReason.RESIGNED, Failures.CLIENT_CLOSED));
             context.getCore().close(unregister);
-            context.failSuspendedStreams();
+            context.failSuspendedOperations();
             closed.fire(null);
         });
     }

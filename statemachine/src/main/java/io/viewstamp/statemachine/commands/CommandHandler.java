@@ -7,6 +7,7 @@ import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.namespace.SettingsVersion;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ public interface CommandHandler {
     /** Returns true if {@code command} needs the admin right, and raises the settings version when it succeeds. */
     default boolean isAdministrative(Command command) {
         return false;
+    }
+
+    /** Administrative commands with the same result, unless it is the default, do not conflict. Snapshots store it. */
+    default int getCommutingKind(Command command) {
+        return SettingsVersion.EXCLUSIVE_KIND;
     }
 
     /** Throws a {@code RequestException} if no state could accept {@code command}. Runs before the command is logged. */

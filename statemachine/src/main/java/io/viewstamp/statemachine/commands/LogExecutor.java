@@ -232,7 +232,10 @@ public final class LogExecutor {
             if (command.hasFence()) {
                 state.elections.checkFence(command.getFence());
             }
-            checkSettingsVersion(command);
+            if (command.hasExpectedSettingsVersion() && state.hasFeatureLevel(FeatureLevel.SETTINGS_VERSIONS)) {
+                state.settingsVersion.checkVersion(
+                        command.getExpectedSettingsVersion(), handler.getCommutingKind(command));
+            }
             handler.execute(command, execution, result);
             if (state.isSuspended()) {
                 return Response.getDefaultInstance();
@@ -242,24 +245,13 @@ public final class LogExecutor {
             return rollBack(toResponse(exception));
         }
         if (handler.isAdministrative(command) && state.hasFeatureLevel(FeatureLevel.SETTINGS_VERSIONS)) {
-            state.settingsVersion++;
+            state.settingsVersion.recordCommand(handler.getCommutingKind(command));
         }
         commitRevision();
         handler.completeResult(command, state, result);
         return Response.newBuilder()
                 .setWrite(result.setRevision(state.keys.getRevision()))
                 .build();
-    }
-
-    private void checkSettingsVersion(Command command) {
-        if (command.hasExpectedSettingsVersion()
-                && state.hasFeatureLevel(FeatureLevel.SETTINGS_VERSIONS)
-                && command.getExpectedSettingsVersion() != state.settingsVersion) {
-            throw new RequestException(
-                    FailureCode.SETTINGS_CHANGED,
-                    "expected_settings_version=" + Long.toUnsignedString(command.getExpectedSettingsVersion())
-                            + ", and the namespace has settings_version=" + state.settingsVersion);
-        }
     }
 
     private void checkQuota() {

@@ -14,6 +14,7 @@ import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.namespace.SettingsVersion;
 import io.viewstamp.statemachine.shards.ShardRequestValidator;
 import java.util.EnumSet;
 import java.util.Set;
@@ -33,6 +34,16 @@ final class ShardCommands implements CommandHandler {
     @Override
     public boolean isAdministrative(Command command) {
         return command.hasManageShardSet();
+    }
+
+    /** A delayed eviction could end a worker that has joined again after a later one, so evictions are exclusive. */
+    @Override
+    public int getCommutingKind(Command command) {
+        ManageShardSetRequest.ActionCase action = command.getManageShardSet().getActionCase();
+        return switch (action) {
+            case DRAIN, RESUME, UNPIN -> action.getNumber();
+            default -> SettingsVersion.EXCLUSIVE_KIND;
+        };
     }
 
     @Override

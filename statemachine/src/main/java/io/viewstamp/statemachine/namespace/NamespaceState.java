@@ -43,8 +43,7 @@ public final class NamespaceState implements FeatureLevelSource {
     public Settings settings = Settings.getDefaultInstance();
     public long quotaBytes;
 
-    /** The number of successful administrative commands since {@link FeatureLevel#SETTINGS_VERSIONS}. */
-    public long settingsVersion;
+    public final SettingsVersion settingsVersion = new SettingsVersion();
 
     public int featureLevel = FeatureLevel.INITIAL;
 
@@ -97,7 +96,7 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setKeyCount(keys.tree.getRecordCount())
                 .setStoredBytes(keys.getStoredBytes())
                 .setQuotaBytes(quotaBytes)
-                .setSettingsVersion(settingsVersion)
+                .setSettingsVersion(settingsVersion.getVersion())
                 .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
                 .addAllShardSets(shardSets.getNames())

@@ -56,8 +56,8 @@ public final class NamespaceSnapshot implements Snapshot {
                 .setLifecycle(state.lifecycle)
                 .setSettings(state.settings)
                 .setQuotaBytes(state.quotaBytes)
-                .setSettingsVersion(state.settingsVersion)
                 .setHeapDiscountBytes(state.heapDiscount.captureState());
+        state.settingsVersion.captureState(builder);
         headerEncoder = state.sessions
                 .captureState()
                 .andThen(state.acquisitions.captureState())
@@ -200,7 +200,7 @@ public final class NamespaceSnapshot implements Snapshot {
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
-        state.settingsVersion = header.getSettingsVersion();
+        state.settingsVersion.restoreState(header);
         state.heapDiscount.restoreState(featureLevel, header.getHeapDiscountBytes());
         try {
             state.keys.deletions.restoreState(header);

@@ -86,7 +86,9 @@ public final class ClientContext {
         }
     }
 
-    public void failSuspendedStreams() {
+    /** Fails the operations that have no call for the core to fail when it closes. */
+    public void failSuspendedOperations() {
+        settingsChanges.failDelayedChanges();
         List<ResumableStream<?>> streams = List.copyOf(suspendedStreams);
         suspendedStreams.clear();
         streams.forEach(stream -> stream.onFailure(Failures.CLIENT_CLOSED));

@@ -2,9 +2,11 @@ package io.viewstamp.client.internal.request;
 
 import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.call.NamespaceChannel;
+import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
@@ -13,10 +15,13 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * to the loop.
  */
 final class SettingsChanges {
+    /** Of commands that do not commute, one succeeds per version. If the others all repeated at once, N clients would log N^2 / 2 commands. */
+    private static final ExponentialBackoff CONFLICT_DELAY_NANOS =
+            new ExponentialBackoff(TimeUnit.MILLISECONDS.toNanos(10), TimeUnit.MILLISECONDS.toNanos(640));
+
     private final Map<NamespaceChannel, Queue<Change>> queuesByChannel = new HashMap<>();
 
     void addChange(DefaultRawNamespace namespace, Command command, long deadlineNanos, ResponseFuture<?> future) {
@@ -38,6 +47,18 @@ final class SettingsChanges {
         }
     }
 
+    /** Ends the delays after conflicts, in which a command has no call for the closed core to fail. */
+    void failDelayedChanges() {
+        for (Queue<Change> queue : List.copyOf(queuesByChannel.values())) {
+            Change first = queue.element();
+            if (first.conflictTimer != null) {
+                first.conflictTimer.cancel();
+                first.conflictTimer = null;
+                first.fail(Failures.CLIENT_CLOSED);
+            }
+        }
+    }
+
     private final class Change {
         private final DefaultRawNamespace namespace;
         private final Command command;
@@ -45,6 +66,8 @@ final class SettingsChanges {
         private final ResponseFuture<?> future;
         private final Queue<Change> queue;
         private final DeadlineTimer queueTimer;
+        private ClientLoop.@Nullable Timer conflictTimer;
+        private int conflictCount;
 
         Change(
                 DefaultRawNamespace namespace,
@@ -64,7 +87,7 @@ final class SettingsChanges {
             });
         }
 
-        /** Reads the settings version, unless the preceding command has just set {@code knownVersion}. */
+        /** Reads the settings version, unless the preceding command has just raised it to at least {@code knownVersion}. */
         void start(@Nullable Long knownVersion) {
             if (knownVersion != null) {
                 sendCommand(knownVersion);
@@ -94,7 +117,7 @@ final class SettingsChanges {
                     },
                     failure -> {
                         if (failure.getCode() == FailureCode.SETTINGS_CHANGED) {
-                            start(null);
+                            repeatAfterConflict();
                         } else {
                             fail(failure);
                         }
@@ -106,6 +129,20 @@ final class SettingsChanges {
                     .createWrite(conditional, completion)
                     .withDeadline(deadlineNanos)
                     .start();
+        }
+
+        private void repeatAfterConflict() {
+            ClientRuntime runtime = namespace.getContext().getRuntime();
+            long delayNanos = Math.min(
+                    runtime.getRandom().nextLong(CONFLICT_DELAY_NANOS.getDelay(conflictCount++)),
+                    Math.max(0, deadlineNanos - runtime.getNowNanos()) / 2);
+            conflictTimer = runtime.getLoop()
+                    .schedule(
+                            () -> {
+                                conflictTimer = null;
+                                start(null);
+                            },
+                            delayNanos);
         }
 
         private void fail(Failure failure) {

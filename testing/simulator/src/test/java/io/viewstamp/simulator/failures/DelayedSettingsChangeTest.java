@@ -99,6 +99,49 @@ class DelayedSettingsChangeTest extends ScriptedFailureTest {
     }
 
     @Test
+    void simultaneousCommandsOfManyClientsLogFewAttemptsEach() {
+        createShardSet(FeatureLevel.CURRENT);
+        List<ScriptedClient> operators = createOperators(200);
+        long initialOpNumber = getOpNumber();
+
+        startResizes(operators).forEach(client::await);
+
+        assertThat(getOpNumber() - initialOpNumber).isLessThan(15L * operators.size());
+    }
+
+    @Test
+    void abortEndsTheCommandsThatWaitAfterAConflict() {
+        createShardSet(FeatureLevel.CURRENT);
+        List<ScriptedClient> operators = createOperators(100);
+        List<CompletableFuture<Long>> calls = startResizes(operators);
+        cluster.runForMillis(100);
+        assertThat(calls).anyMatch(call -> !call.isDone());
+
+        operators.forEach(operator -> operator.client.abort());
+        cluster.runForMillis(5);
+
+        assertThat(calls).allMatch(CompletableFuture::isDone);
+    }
+
+    private List<ScriptedClient> createOperators(int operatorCount) {
+        List<ScriptedClient> operators = IntStream.range(0, operatorCount)
+                .mapToObj(index -> new ScriptedClient(cluster, "operator" + index))
+                .toList();
+        operators.forEach(operator -> operator.put("registration", ""));
+        return operators;
+    }
+
+    private static List<CompletableFuture<Long>> startResizes(List<ScriptedClient> operators) {
+        return operators.stream()
+                .map(operator -> getAdmin(operator, Duration.ofSeconds(10)).resizeAsync(2 * SHARD_COUNT))
+                .toList();
+    }
+
+    private long getOpNumber() {
+        return cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembers(0).getOpNumber();
+    }
+
+    @Test
     void queuedCommandEndsAtItsOwnTimeout() {
         createShardSet(FeatureLevel.CURRENT);
         client.disconnectFrom(cluster.getNodeNames(), 2_000);
