@@ -5,6 +5,7 @@ import static io.viewstamp.statemachine.Requests.campaign;
 import static io.viewstamp.statemachine.Requests.executeAll;
 import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.putEphemeral;
+import static io.viewstamp.statemachine.Requests.revokeSession;
 import static io.viewstamp.statemachine.Requests.seal;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LockWaitTest {
@@ -198,6 +200,26 @@ class LockWaitTest {
         assertThat(info.getLockWait().getWaitMillis()).isEqualTo(TWO_DAYS_MILLIS);
         assertThat(info.getLongestGrantTtlMillis()).isEqualTo(TWO_DAYS_MILLIS);
         assertThat(info.getLongestElectionTtlMillis()).isEqualTo(isInferred ? 60_000 : 0);
+    }
+
+    /** A catalog of release 0.3.0 infers a successor's wait from this value, so it must cover a lock that a survivor has missed. */
+    @ParameterizedTest
+    @CsvSource({"2, 600000, 300000", "3, 200000, 200000", "3, 600000, 300000"})
+    void endedLockCountsForUpToFiveMinutesAtFeatureLevelThree(int lockLevel, long ttlMillis, long expectedMillis)
+            throws IOException {
+        group.supportedFeatureLevel = lockLevel;
+        group.execute(activate(1, 0, 0));
+        long sessionId = group.openSession(ttlMillis);
+        group.execute(putEphemeral("/locks/truck", "", sessionId));
+        group.supportedFeatureLevel = 3;
+        group.runTicks(5000, group::runUntilIdle);
+        assertThat(group.primary.getInfo().getLongestTtlMillis()).isEqualTo(ttlMillis);
+
+        group.execute(revokeSession(sessionId));
+        group.restoreBackup();
+        group.swapPrimary();
+
+        assertThat(group.primary.getInfo().getLongestTtlMillis()).isEqualTo(expectedMillis);
     }
 
     private static Command.Builder activateWith(LockWaitInfo wait) {

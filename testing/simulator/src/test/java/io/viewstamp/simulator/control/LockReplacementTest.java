@@ -77,6 +77,45 @@ class LockReplacementTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electionsWaitForTheLeadersOfALostGroupDespiteAStatementOfZero(boolean usesForcedRecovery) {
+        createNamespace();
+        loseMembers("n4", "n5");
+        long startMillis = cluster.getNowMillis();
+        long groupId;
+        if (usesForcedRecovery) {
+            groupId = client.activate(Requests.forceRecovery("orders").setLockWait(createStatement(0)));
+            startMillis = cluster.getNowMillis();
+        } else {
+            client.delete(Requests.delete("orders").setLockWait(createStatement(0)));
+            groupId = createNamespace();
+        }
+        client.requireLock(groupId, 1_000);
+
+        cluster.waitUntil("a grant", () -> cluster.campaign(groupId, 1_000) > 0);
+
+        // Simulated clocks drift by up to 2%.
+        assertThat(cluster.getNowMillis() - startMillis).isBetween(58_500L, 75_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealOfASuccessorExemptsItsOwnBackupButNotThatOfTheLostGroup(boolean usesForcedRecovery) {
+        BackupSource lostSource = client.describeSource("orders", createNamespace());
+        loseMembers("n4", "n5", "n6");
+        BackupSource successorSource = client.describeSource("orders", replaceLostGroup(usesForcedRecovery));
+        client.delete(Requests.delete("orders").setLockWait(createStatement(0)));
+
+        long lostCopyId = client.activate(client.startRestore("copy", lostSource));
+        long successorCopyId = client.activate(client.startRestore("orders", successorSource));
+
+        assertThat(cluster.campaign(successorCopyId, 1_000)).isPositive();
+        client.requireLock(successorCopyId, 1_000);
+        assertThat(cluster.campaign(lostCopyId, 1_000)).isZero();
+        client.assertUnstated(lostCopyId, "copy", 0);
+    }
+
+    @ParameterizedTest
     @CsvSource({"400000, false", "400000, true", "9000000000000, false"})
     void forcedRecoveryRefusesAWaitBelowATtlOfItsSurvivor(long ttlMillis, boolean isUncommitted) {
         client.requireLock(createNamespace(), ttlMillis);
