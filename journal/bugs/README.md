@@ -166,6 +166,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Membership, placement and upgrades
 
+- [Simultaneous administrative commands timed out](administrative-commands-starve-each-other.md)
 - [A delayed administrative request acted on a later state](administrative-request-runs-again.md)
 - [A node that was cut off gave definite answers](cut-off-node-answers-definitely.md)
 - [A node that was cut off denied a node to `node remove --lost`](cut-off-node-denies-lost-node.md)
@@ -179,6 +180,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Deletion, restore and forced recovery
 
+- [A removed node of 0.3.0 dropped a stated lock wait](removed-node-drops-lock-wait.md)
+- [`restore --all --lock-wait` failed half way](restore-all-fails-half-way.md)
 - [`backup --all` succeeded without a namespace](backup-omits-namespace.md)
 - [A forced recovery of the catalog ended the wait of a deletion](catalog-recovery-ends-deletion-wait.md)
 - [The history of a deletion blocks the puts of all namespaces](deleted-keys-block-puts.md)

@@ -154,6 +154,9 @@ public interface Admin {
     /** Reads all of {@code file} and returns its totals. A damaged file fails with {@link InvalidArgumentException}. */
     BackupProgress verifyBackup(Path file) throws IOException;
 
+    /** Fails if a restore of {@code file} would refuse {@code lockWait} as below the longest TTL that the backup knows. */
+    void checkLockWait(Path file, LockWait lockWait) throws IOException;
+
     /** As {@link #restoreNamespace(String, int, Path, LockWait, Consumer)} without a statement. */
     default BackupProgress restoreNamespace(
             String namespace, int replicaCount, Path file, Consumer<BackupProgress> progress) throws IOException {

@@ -1,6 +1,7 @@
 package io.viewstamp.protocol;
 
 import io.viewstamp.protocol.LockWaitInfo.State;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -70,6 +71,14 @@ public final class LockWaits {
                         + knownTtl + "); run: " + command
                 : "refuses leases and leased keys for a lock wait of " + formatDuration(wait.getWaitMillis())
                         + ", while earlier locks expire (" + knownTtl + "); to change the wait, run: " + command;
+    }
+
+    /** Explains why the catalog's {@code removedMembers} of an earlier release prevent the replacement of a namespace. */
+    public static String describeOutdatedCatalogMembers(List<String> removedMembers) {
+        return "a deletion, restore or forced recovery is refused while the removed nodes " + removedMembers
+                + ", which have a feature_level below " + FeatureLevel.STATED_LOCK_WAIT
+                + ", are members of the catalog; start further nodes or resize _catalog until they are replaced, or follow"
+                + " the remedy for _catalog in: viewstamp status";
     }
 
     public static String formatRemedy(String namespace) {

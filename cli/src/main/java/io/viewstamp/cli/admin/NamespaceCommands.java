@@ -127,7 +127,7 @@ public final class NamespaceCommands {
                             Duration.ofMillis(Limits.MAX_DELETION_WAIT_MILLIS).plusMinutes(1))
                     .deleteNamespace(name, lockWait.toLockWait(confirmation.confirmed));
             wait.ifPresent(
-                    found -> getTerminal().printDiagnostic("the next namespace of this name " + found.description()));
+                    found -> getTerminal().printDiagnostic("the next namespace of this name " + found.description() + ", once that namespace exists"));
             String message = "deleted namespace " + name;
             printResult(
                     Text.escapeControls(message),

@@ -4,6 +4,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.LockWait;
 import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.UnavailableException;
@@ -111,7 +112,7 @@ public final class RestoreCommand extends TransferCommand {
     }
 
     /**
-     * Refuses a damaged file or an existing name before any namespace is created. Returns the largest backup first, because
+     * Refuses a damaged file, an existing name or a too short lock wait before any namespace is created. Returns the largest backup first, because
      * small namespaces spread over all nodes and can leave none with room for it.
      */
     private Map<String, Path> verifyAll(ViewstampClient client) throws IOException {
@@ -148,6 +149,12 @@ public final class RestoreCommand extends TransferCommand {
             throw new CommandException(
                     ExitCode.NEGATIVE,
                     "the namespaces " + existing + " already exist; delete them, or pass --skip-existing");
+        }
+        LockWait statement = lockWait.toLockWait(overridesKnownTtl);
+        if (statement != null && !overridesKnownTtl) {
+            for (Path backup : filesByNamespace.values()) {
+                admin.checkLockWait(backup, statement);
+            }
         }
         return filesByNamespace;
     }

@@ -142,7 +142,8 @@ public final class DefaultAdmin implements Admin {
 
     /** Checks the feature levels here, because a node of release 0.3.0 would ignore a stated wait. */
     private void requireLockWaitSupport() {
-        List<String> outdatedNodes = getLocalStatus().getNodesList().stream()
+        ClusterStatus status = getLocalStatus();
+        List<String> outdatedNodes = status.getNodesList().stream()
                 .filter(node ->
                         !node.getState().equals("removed") && node.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT)
                 .map(NodeStatus::getName)
@@ -152,6 +153,16 @@ public final class DefaultAdmin implements Admin {
                     FailureCode.FAILED_PRECONDITION,
                     "a lock wait is refused while the nodes " + outdatedNodes + " have a feature_level below "
                             + FeatureLevel.STATED_LOCK_WAIT + "; upgrade or remove them");
+        }
+        List<String> removedMembers = status.getNodesList().stream()
+                .filter(node -> node.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT)
+                .map(NodeStatus::getName)
+                .filter(name -> status.getCatalog().getMembersList().stream()
+                        .anyMatch(member -> member.getNode().equals(name)))
+                .toList();
+        if (!removedMembers.isEmpty()) {
+            throw ViewstampException.of(
+                    FailureCode.FAILED_PRECONDITION, LockWaits.describeOutdatedCatalogMembers(removedMembers));
         }
     }
 
@@ -242,6 +253,19 @@ public final class DefaultAdmin implements Admin {
     }
 
     @Override
+    public void checkLockWait(Path file, LockWait lockWait) throws IOException {
+        checkLockWait(
+                file, BackupFile.readBlocks(file, (block, blockProgress) -> {}).source(), lockWait);
+    }
+
+    private static void checkLockWait(Path file, BackupSource source, LockWait lockWait) {
+        LockWaits.findConflict(lockWait.toStatement(), source.getLongestTtlMillis())
+                .ifPresent(reason -> {
+                    throw ViewstampException.of(FailureCode.FAILED_PRECONDITION, "backup file " + file + ": " + reason);
+                });
+    }
+
+    @Override
     public BackupProgress restoreNamespace(
             String name, int replicaCount, Path file, @Nullable LockWait lockWait, Consumer<BackupProgress> progress)
             throws IOException {
@@ -251,10 +275,7 @@ public final class DefaultAdmin implements Admin {
         if (lockWait != null) {
             // Both checks are repeated after the import.
             requireLockWaitSupport();
-            LockWaits.findConflict(lockWait.toStatement(), verified.source().getLongestTtlMillis())
-                    .ifPresent(reason -> {
-                        throw ViewstampException.of(FailureCode.FAILED_PRECONDITION, reason);
-                    });
+            checkLockWait(file, verified.source(), lockWait);
         }
         progress.accept(new BackupProgress(total.revision(), 0, 0));
         // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and

@@ -196,8 +196,16 @@ public final class CatalogClient {
                     || request.hasForceRecovery()
                     || request.hasFinishRestore()
                     || request.getCreateNamespace().getRestore();
+            if (!replacesGroup) {
+                return;
+            }
             Member member = context.directory().findMember(primary);
-            if (replacesGroup && (member == null || member.featureLevel() < FeatureLevel.STATED_LOCK_WAIT)) {
+            if (member == null) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "the feature_level of the catalog's primary " + primary + " is not known yet");
+            }
+            if (member.featureLevel() < FeatureLevel.STATED_LOCK_WAIT) {
                 OutdatedNodes.requireLockWaitSupport(
                         context, outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
             }

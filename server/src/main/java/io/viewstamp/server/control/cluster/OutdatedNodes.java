@@ -4,6 +4,7 @@ import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.server.control.rpc.ControlException;
 import java.util.List;
 
@@ -28,14 +29,22 @@ public final class OutdatedNodes {
         }
     }
 
-    /** Fails unless every node that is not removed enforces a stated wait for locks. Release 0.3.0 would guess one. */
+    /**
+     * Fails unless every node that is not removed, and every member of the catalog, enforces a stated wait for locks. Release
+     * 0.3.0 would guess one, and a removed member can return and become the catalog's primary.
+     */
     public static void requireLockWaitSupport(ControlContext context, FailureCode failureCode) {
-        int ownLevel = context.requireMember(context.identity().name()).featureLevel();
-        requireMinLevel(
-                context,
-                "a deletion, restore or forced recovery",
-                Math.min(FeatureLevel.STATED_LOCK_WAIT, ownLevel),
-                failureCode);
+        int minLevel = Math.min(
+                FeatureLevel.STATED_LOCK_WAIT,
+                context.requireMember(context.identity().name()).featureLevel());
+        requireMinLevel(context, "a deletion, restore or forced recovery", minLevel, failureCode);
+        List<String> removedMembers = selectOutdatedNodes(context.directory().getMembers(), minLevel).stream()
+                .map(Member::name)
+                .filter(context.requireCatalog().members()::contains)
+                .toList();
+        if (!removedMembers.isEmpty()) {
+            throw new ControlException(failureCode, LockWaits.describeOutdatedCatalogMembers(removedMembers));
+        }
     }
 
     /**

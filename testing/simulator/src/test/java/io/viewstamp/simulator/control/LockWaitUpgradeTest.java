@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replacement of a namespace proceeds while a node or group could ignore a stated wait for locks. */
 class LockWaitUpgradeTest {
@@ -44,6 +45,33 @@ class LockWaitUpgradeTest {
         assertThat(cluster.getNowMillis() - lockMillis).isGreaterThan(20_000);
         client.assertWait(
                 client.activate(client.startRestore("copy", SOURCE).setLockWait(createStatement(5_000))), 5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacementsAreRefusedUntilTheCatalogHasReplacedARemovedNode(boolean returnsAsPrimary) {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n3");
+        cluster.run("n1", Requests.create("orders"));
+        cluster.getNode("n3").kill();
+        cluster.runForMillis(5_000);
+        cluster.run("n1", Requests.remove("n3", false));
+        if (returnsAsPrimary) {
+            cluster.getNode("n3").start();
+            cluster.runForMillis(5_000);
+            cluster.run("n1", Requests.transferPrimary("_catalog", "n3"));
+        }
+
+        for (AdminRequest.Builder request :
+                List.of(Requests.startRestore("copy"), Requests.delete("orders"), Requests.forceRecovery("orders"))) {
+            assertThat(cluster.runExpectingFailure("n1", request, FailureCode.FAILED_PRECONDITION))
+                    .contains("the removed nodes [n3]", "start further nodes");
+        }
+
+        cluster.addNode("n4", List.of("n1"));
+        cluster.waitUntil(
+                "the catalog has the current level",
+                () -> cluster.getStatus("n1").getCatalog().getFeatureLevel() == FeatureLevel.CURRENT);
+        cluster.run("n1", Requests.delete("orders"));
     }
 
     @Test

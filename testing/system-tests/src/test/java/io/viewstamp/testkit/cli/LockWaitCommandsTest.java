@@ -9,6 +9,8 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
@@ -73,6 +75,20 @@ class LockWaitCommandsTest {
     }
 
     @Test
+    void restoreOfAllRefusesAWaitBelowTheTtlOfAnyBackupBeforeItCreatesAnything() throws IOException {
+        Files.move(backUpLockedNamespace("fifth"), directory.resolve("locked.backup"));
+        // The larger backup is restored first.
+        cli.run("namespace create sixth").getText();
+        cli.run("put -n sixth key value").getText();
+        cli.run("backup -n sixth " + directory.resolve("unlocked.backup")).getText();
+
+        cli.run("restore --all --lock-wait 5m " + directory).assertFailure(1, "locked.backup");
+
+        assertThat(cli.run("namespace list").getText()).doesNotContain("locked");
+        cli.run("restore --all --lock-wait 10m " + directory).getText();
+    }
+
+    @Test
     void deletionWithALongLeaseNeedsAStatementWhichTheNextNamespaceInherits() {
         Path backup = backUpLockedNamespace("third");
         cli.run("namespace delete third --yes").assertFailure(1, "--lock-wait");
@@ -81,7 +97,7 @@ class LockWaitCommandsTest {
                 .contains("600s", "--yes");
 
         assertThat(cli.run("namespace delete third --yes --lock-wait 2h").error())
-                .contains("the next namespace", "7200s");
+                .contains("the next namespace", "7200s", "once that namespace exists");
 
         // The catalog refuses this statement after the import, and the client frees the name again.
         assertThat(cli.run("restore -n third --lock-wait 10m " + backup).error())
