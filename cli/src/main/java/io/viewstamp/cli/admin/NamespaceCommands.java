@@ -126,8 +126,9 @@ public final class NamespaceCommands {
                             client,
                             Duration.ofMillis(Limits.MAX_DELETION_WAIT_MILLIS).plusMinutes(1))
                     .deleteNamespace(name, lockWait.toLockWait(confirmation.confirmed));
-            wait.ifPresent(
-                    found -> getTerminal().printDiagnostic("the next namespace of this name " + found.description() + ", once that namespace exists"));
+            wait.ifPresent(found -> getTerminal()
+                    .printDiagnostic(
+                            "the next namespace of this name " + found.description() + ", once that namespace exists"));
             String message = "deleted namespace " + name;
             printResult(
                     Text.escapeControls(message),

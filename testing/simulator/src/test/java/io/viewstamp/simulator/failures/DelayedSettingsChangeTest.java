@@ -138,7 +138,9 @@ class DelayedSettingsChangeTest extends ScriptedFailureTest {
     }
 
     private long getOpNumber() {
-        return cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembers(0).getOpNumber();
+        return cluster.getStatus(primary, ScriptedClient.NAMESPACE)
+                .getMembers(0)
+                .getOpNumber();
     }
 
     @Test
