@@ -1,5 +1,8 @@
 # Session expiry across view changes
 
+From feature level 4, [renewal-records.md](renewal-records.md) keeps deadlines across a view change and shortens the wait after a revocation. The marks
+described here remain as the bound when members keep restarting.
+
 **Problem.** A renewal writes no log entry, so a new primary must assume that each session was just renewed. If views
 change more often than the TTL, a dead owner then keeps its shards forever. Logged wall-clock deadlines would instead
 expire every session after an outage.

@@ -166,7 +166,7 @@ class Namespace:
         return Session(lease, self._open_sessions, self._registry, self._timeout)
 
     async def revoke_session(self, session_id: int) -> int:
-        """Ends any client's session. The successors of its grants wait for one TTL."""
+        """Ends any client's session. The successors of its grants wait for the rest of its TTL."""
         request = proto.Request()
         request.write.command.revoke_session.session_id = check_integer("session_id", session_id)
         return (await self._start_write(request).future).write.revision

@@ -41,7 +41,7 @@ public interface Namespace extends KeyValueStore {
         return Blocking.call(this::listSessionsAsync);
     }
 
-    /** Ends any client's session. Successors of its grants wait one TTL. Returns the revision. */
+    /** Ends any client's session. Successors of its grants wait for the rest of its TTL. Returns the revision. */
     CompletableFuture<Long> revokeSessionAsync(long sessionId);
 
     default long revokeSession(long sessionId) {

@@ -52,7 +52,7 @@ public interface ShardSetAdmin {
         return Blocking.call(() -> resumeWorkerAsync(worker));
     }
 
-    /** Revokes a worker's session and drops its reservation, pins and drain. Its shards move after one TTL. */
+    /** Revokes a worker's session and drops its reservation, pins and drain. Its shards move when its TTL ends. */
     CompletableFuture<Long> evictWorkerAsync(String worker);
 
     default long evictWorker(String worker) {

@@ -89,7 +89,7 @@ public final class ViewstampCluster
 
     /**
      * Ends any client's session, which sees the same as after an expiry. Its ephemeral keys and its tokens are gone when
-     * this returns. Its owner notices by its next renewal, and its successors are granted after one TTL.
+     * this returns. Its owner notices by its next renewal, and its successors are granted within one TTL.
      */
     public synchronized void expireSession(String namespace, long sessionId) {
         getRunningCluster().revokeSession(namespace, sessionId);

@@ -108,6 +108,9 @@ public final class FeatureLevel {
     /** Administrative commands raise the settings version, and can be conditional on it. */
     public static final int SETTINGS_VERSIONS = 4;
 
+    /** A quorum records each renewal in memory, and the entry hold_limit shortens the wait after a revocation. */
+    public static final int RENEWAL_RECORDS = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node of {@code ownLevel} works: that of the previous release. */

@@ -5,9 +5,13 @@ import io.viewstamp.replication.Message.CommitNumber;
 import io.viewstamp.replication.Message.ConfirmView;
 import io.viewstamp.replication.Message.ConfirmViewOk;
 import io.viewstamp.replication.Message.GetCommitNumber;
+import io.viewstamp.replication.Message.GetNoteSummary;
+import io.viewstamp.replication.Message.NoteSummary;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.Prepare;
 import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.RecordNotes;
+import io.viewstamp.replication.Message.RecordNotesOk;
 import io.viewstamp.replication.Message.StartView;
 import io.viewstamp.replication.Message.SuspectPrimary;
 import java.util.List;
@@ -83,6 +87,11 @@ final class Backup implements Role {
     private void onPrimaryMessage(Message message) {
         switch (message) {
             case ConfirmView request -> context.send(primary, new ConfirmViewOk(request.round()));
+            case RecordNotes request -> {
+                request.notes().forEach(context.host::recordNote);
+                context.send(primary, new RecordNotesOk(request.round()));
+            }
+            case GetNoteSummary _ -> context.send(primary, new NoteSummary(context.host.summarizeNotes()));
             case Prepare prepare -> onPrepare(prepare);
             case Commit commit -> onCommit(commit);
             case CommitNumber response -> state.commitThrough(Math.min(response.commitNumber(), state.getOpNumber()));

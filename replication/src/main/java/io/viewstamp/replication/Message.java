@@ -39,6 +39,17 @@ public sealed interface Message {
 
     record ConfirmViewOk(long round) implements Message {}
 
+    /** A round of {@link NoteRounds}. Sent only in a group with feature level 4, as are the next three messages. */
+    record RecordNotes(long round, List<byte[]> notes) implements Message {}
+
+    /** Confirms the view, and the notes of exactly this round. */
+    record RecordNotesOk(long round) implements Message {}
+
+    record GetNoteSummary() implements Message {}
+
+    /** The sender created {@code summary} while it was normal in the envelope's view. */
+    record NoteSummary(byte[] summary) implements Message {}
+
     /**
      * A backup's read round. Sent only in a group with feature level 2.
      *

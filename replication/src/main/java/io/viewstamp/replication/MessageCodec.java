@@ -13,14 +13,18 @@ import io.viewstamp.replication.Message.GetCheckpointChunk;
 import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.GetEpoch;
 import io.viewstamp.replication.Message.GetLogDigest;
+import io.viewstamp.replication.Message.GetNoteSummary;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.LearnerTarget;
 import io.viewstamp.replication.Message.LogDigest;
 import io.viewstamp.replication.Message.NewState;
+import io.viewstamp.replication.Message.NoteSummary;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.Prepare;
 import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.RecordNotes;
+import io.viewstamp.replication.Message.RecordNotesOk;
 import io.viewstamp.replication.Message.Recovery;
 import io.viewstamp.replication.Message.RecoveryPoll;
 import io.viewstamp.replication.Message.RecoveryPollResponse;
@@ -76,6 +80,20 @@ public final class MessageCodec {
             case ConfirmViewOk message -> {
                 output.writeByte(5);
                 output.writeLong(message.round());
+            }
+            case RecordNotes message -> {
+                output.writeByte(34);
+                output.writeLong(message.round());
+                writeEntries(message.notes(), output);
+            }
+            case RecordNotesOk message -> {
+                output.writeByte(35);
+                output.writeLong(message.round());
+            }
+            case GetNoteSummary _ -> output.writeByte(36);
+            case NoteSummary message -> {
+                output.writeByte(37);
+                writeBytes(message.summary(), output);
             }
             case GetCommitNumber message -> {
                 output.writeByte(30);
@@ -281,6 +299,10 @@ public final class MessageCodec {
             case 32 -> new GetLogDigest(input.readLong(), input.readLong(), input.readLong());
             case 33 ->
                 new LogDigest(input.readLong(), input.readLong(), input.readInt(), readBytes(input), input.readLong());
+            case 34 -> new RecordNotes(input.readLong(), readEntries(input));
+            case 35 -> new RecordNotesOk(input.readLong());
+            case 36 -> new GetNoteSummary();
+            case 37 -> new NoteSummary(readBytes(input));
             default -> throw new IOException("unknown replication message type " + type);
         };
     }

@@ -8,12 +8,15 @@ import io.viewstamp.replication.Message.GetLogDigest;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.LearnerTarget;
+import io.viewstamp.replication.Message.NoteSummary;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.RecordNotesOk;
 import io.viewstamp.replication.Message.TransferProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Normal operation on the primary (section 4.1). An entry commits once any f+1 members hold it durably. */
@@ -31,6 +34,8 @@ final class Primary implements Role {
     private final ReplicaState state;
     private final List<BackupProgress> backups = new ArrayList<>();
     private final ReadRounds readRounds;
+    private final NoteRounds noteRounds;
+    private @Nullable SummaryCollection summaryCollection;
     private final AppendWindow appendWindow = new AppendWindow();
     private @Nullable ReconfigurationRequest reconfiguration;
 
@@ -49,6 +54,7 @@ final class Primary implements Role {
         // All groups of a node rank their backups alike, so that their read rounds share writes.
         backups.sort(Comparator.comparingInt(backup -> (context.self + backup.node).hashCode() * HASH_MULTIPLIER));
         readRounds = new ReadRounds(context, backups);
+        noteRounds = new NoteRounds(context, backups);
     }
 
     @Override
@@ -105,6 +111,19 @@ final class Primary implements Role {
         }
     }
 
+    void confirmNote(byte[] note, Runnable action) {
+        if (serving) {
+            noteRounds.add(note, action);
+        }
+    }
+
+    void collectNoteSummaries(Consumer<List<byte[]>> consumer) {
+        if (serving) {
+            summaryCollection = new SummaryCollection(context, backups, consumer);
+            context.host.requestFlush();
+        }
+    }
+
     @Override
     public void onMessage(String sender, Envelope envelope) {
         BackupProgress backup = findBackup(sender);
@@ -118,6 +137,16 @@ final class Primary implements Role {
             case ConfirmViewOk ok -> {
                 backup.markResponsive();
                 readRounds.onConfirmed(backup, ok.round());
+            }
+            case RecordNotesOk ok -> {
+                backup.markResponsive();
+                noteRounds.onConfirmed(backup, ok.round());
+            }
+            case NoteSummary response -> {
+                backup.markResponsive();
+                if (summaryCollection != null && summaryCollection.tryComplete(backup, response.summary())) {
+                    summaryCollection = null;
+                }
             }
             case PrepareOk ok -> {
                 backup.markResponsive();
@@ -182,6 +211,10 @@ final class Primary implements Role {
             backups.forEach(BackupProgress::sendCommitNumber);
         }
         readRounds.flush();
+        if (summaryCollection != null) {
+            summaryCollection.sendRequests();
+        }
+        noteRounds.flush();
     }
 
     @Override
@@ -193,14 +226,16 @@ final class Primary implements Role {
     @Override
     public void tick() {
         int responsiveCount = 1;
-        int reachableCount = 1;
         for (BackupProgress backup : backups) {
             backup.retransmit();
             backup.checkForStall();
             responsiveCount += backup.isResponsive() ? 1 : 0;
-            reachableCount += context.host.isReachable(backup.node) ? 1 : 0;
         }
         readRounds.tick();
+        noteRounds.tick();
+        if (summaryCollection != null) {
+            summaryCollection.tick();
+        }
         appendWindow.tick(getUncommittedBytes(), readRounds.getDelayMillis());
         if (readRounds.isIdle() && appendWindow.needsReadRound(getUncommittedBytes())) {
             confirmView(() -> {});
@@ -212,7 +247,7 @@ final class Primary implements Role {
         if (responsiveCount < context.getQuorumSize()) {
             context.host.onEvent(ProtocolEvent.PRIMARY_STEPPED_DOWN);
             context.transitions.startViewChange(context.metadata.view + 1);
-        } else if (reachableCount < context.getQuorumSize() && readRounds.isIdle()) {
+        } else if (!context.isQuorumReachable() && readRounds.isIdle()) {
             // An idle primary finds out in this way that it has lost its quorum.
             confirmView(() -> {});
         }

@@ -14,6 +14,7 @@ final class ReadBarriers {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long startedRound;
     private boolean roundNeeded;
+    private boolean cutOff;
 
     ReadBarriers(ReplicaHost host, ProtocolClock clock) {
         this.host = host;
@@ -53,6 +54,14 @@ final class ReadBarriers {
         if (!waiters.isEmpty() && clock.getMillisSince(waiters.getFirst().arrivalMillis()) >= Timeouts.READ_MILLIS) {
             abandonReads();
         }
+    }
+
+    /** Abandons the reads when the replica becomes cut off, so that its streams continue at other members without a timeout. */
+    void setCutOff(boolean nowCutOff) {
+        if (nowCutOff && !cutOff) {
+            abandonReads();
+        }
+        cutOff = nowCutOff;
     }
 
     void abandonReads() {

@@ -2,6 +2,7 @@ package io.viewstamp.replication;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One member of one group. All methods run on one thread, and never from within a call to the host. */
@@ -53,6 +54,20 @@ public interface Replica {
      * The action is discarded if the replica stops serving first. May be called wherever {@link #submit} may.
      */
     void confirmPrimary(Runnable action);
+
+    /**
+     * As {@link #confirmPrimary}, and the f backups that confirm have first passed {@code note} to {@link
+     * ReplicaHost#recordNote}. Actions run in call order among themselves. Requires that all members decode {@link
+     * Message.RecordNotes}.
+     */
+    void confirmNote(byte[] note, Runnable action);
+
+    /**
+     * Passes to {@code consumer} the results of {@link ReplicaHost#summarizeNotes} on f backups of this view. Each note
+     * that an earlier view has confirmed was recorded, before that call, by one of them or by this replica, or precedes
+     * a call of {@link ReplicaHost#onNotesMissed} on one of them. Discarded and callable as {@link #confirmNote} is.
+     */
+    void collectNoteSummaries(Consumer<List<byte[]>> consumer);
 
     /**
      * Runs {@code action} once this replica, in any role, has executed every entry that was committed before this call.

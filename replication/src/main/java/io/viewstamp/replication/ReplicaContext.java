@@ -83,6 +83,15 @@ final class ReplicaContext {
         return metadata.configuration.getQuorumSize();
     }
 
+    /** Returns true if this member and those that the failure detector reports as reachable form a quorum. */
+    boolean isQuorumReachable() {
+        int reachableCount = 1;
+        for (String member : getOtherMembers()) {
+            reachableCount += host.isReachable(member) ? 1 : 0;
+        }
+        return reachableCount >= getQuorumSize();
+    }
+
     String getPrimary() {
         return metadata.configuration.getPrimary(metadata.view);
     }

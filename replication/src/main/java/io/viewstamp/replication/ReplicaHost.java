@@ -48,6 +48,15 @@ public interface ReplicaHost {
     /** Executes a committed command, in op-number order. */
     void execute(long opNumber, byte[] command);
 
+    /** Keeps in memory a note of {@link Replica#confirmNote}, which may be repeated or out of order. Called on backups. */
+    void recordNote(byte[] note);
+
+    /** Returns this backup's contribution to {@link Replica#collectNoteSummaries}. */
+    byte[] summarizeNotes();
+
+    /** Until now, another process of this member, or the members of an earlier epoch, may have confirmed any note. */
+    void onNotesMissed();
+
     /** The replica became, or ceased to be, a primary that has committed an entry of its own view. */
     void onServingChanged(boolean serving);
 

@@ -63,11 +63,18 @@ final class Transitions {
         if (previous instanceof Primary primary && primary.isServing()) {
             context.host.onServingChanged(false);
         }
+        if (!isViewParticipant(previous)) {
+            context.host.onNotesMissed();
+        }
         switch (next) {
             case Primary _, Backup _, ViewChange _, Resuming _, Transitioning _ -> context.readBarriers.requestRound();
             case Recovering _, Learner _, Retiring _ -> context.readBarriers.abandonReads();
         }
         next.start();
+    }
+
+    private static boolean isViewParticipant(@Nullable Role role) {
+        return role instanceof Primary || role instanceof Backup || role instanceof ViewChange;
     }
 
     /**
@@ -179,6 +186,7 @@ final class Transitions {
         }
         boolean wasPrimary = role instanceof Primary;
         state.enterEpoch(next, mode);
+        context.host.onNotesMissed();
         context.incarnationChosen = true;
         if (mode == Mode.MEMBER && context.incarnationConfirmed) {
             context.abandonedIncarnations.markImpossible();

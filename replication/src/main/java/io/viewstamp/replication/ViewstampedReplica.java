@@ -4,6 +4,7 @@ import io.viewstamp.replication.Metadata.Mode;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica}: its start modes, and the entry points that drive the current role. */
@@ -173,6 +174,7 @@ public final class ViewstampedReplica implements Replica {
         if (!isServing()) {
             context.readBarriers.checkTimeout();
         }
+        context.readBarriers.setCutOff(!isServing() && !context.isQuorumReachable());
         context.lossDeclarations.probeMembers();
         stateSource.releaseExpiredPins();
         state.packCommittedEntries();
@@ -275,6 +277,20 @@ public final class ViewstampedReplica implements Replica {
     public void confirmPrimary(Runnable action) {
         if (transitions.getRole() instanceof Primary primary) {
             primary.confirmView(action);
+        }
+    }
+
+    @Override
+    public void confirmNote(byte[] note, Runnable action) {
+        if (transitions.getRole() instanceof Primary primary) {
+            primary.confirmNote(note, action);
+        }
+    }
+
+    @Override
+    public void collectNoteSummaries(Consumer<List<byte[]>> consumer) {
+        if (transitions.getRole() instanceof Primary primary) {
+            primary.collectNoteSummaries(consumer);
         }
     }
 

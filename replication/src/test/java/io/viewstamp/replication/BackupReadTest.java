@@ -66,6 +66,7 @@ class BackupReadTest extends ScriptedGroupTest {
         five.run(100);
         five.commit("w");
         assertThat(five.getNode("A").serving).isTrue();
+        int initialAbandonedCount = five.getNode("B").abandonedReadsCount;
 
         AtomicBoolean minorityRead = five.startMemberRead(five.getNode("B"));
         AtomicBoolean majorityRead = five.startMemberRead(five.getNode("E"));
@@ -73,7 +74,18 @@ class BackupReadTest extends ScriptedGroupTest {
 
         assertThat(majorityRead).isTrue();
         assertThat(minorityRead).isFalse();
-        assertThat(five.getNode("B").abandonedReadsCount).isEqualTo(1);
+        assertThat(five.getNode("B").abandonedReadsCount).isEqualTo(initialAbandonedCount + 1);
+    }
+
+    @Test
+    void cutOffMemberAbandonsItsReadsOnceAndWithoutATimeout() {
+        group.isolate("C");
+        group.run(TestGroup.TICK_MILLIS);
+        assertThat(c.abandonedReadsCount).isEqualTo(1);
+
+        group.run(2_000);
+        assertThat(c.abandonedReadsCount).isEqualTo(1);
+        assertThat(b.abandonedReadsCount).isZero();
     }
 
     @Test

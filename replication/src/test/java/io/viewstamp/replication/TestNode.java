@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -23,6 +25,8 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     final String name;
     Replica replica;
     List<String> commands = new ArrayList<>();
+    final Set<String> notes = new TreeSet<>();
+    int missedNotesCount;
     boolean paused;
     boolean diskStalled;
     boolean serving;
@@ -284,6 +288,21 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     public void execute(long opNumber, byte[] command) {
         commands.add(new String(command, UTF_8));
         group.checkExecution(this);
+    }
+
+    @Override
+    public void recordNote(byte[] note) {
+        notes.add(new String(note, UTF_8));
+    }
+
+    @Override
+    public byte[] summarizeNotes() {
+        return (name + notes).getBytes(UTF_8);
+    }
+
+    @Override
+    public void onNotesMissed() {
+        missedNotesCount++;
     }
 
     @Override

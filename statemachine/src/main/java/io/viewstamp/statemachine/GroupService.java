@@ -77,6 +77,15 @@ public interface GroupService {
     /** Fails every open read and stream, because this replica cannot confirm its state as current. */
     void stopReads();
 
+    /** Receives, on a backup, a note of {@link ServiceContext#confirmNote}. */
+    void recordNote(byte[] note);
+
+    /** Returns this backup's contribution to {@link ServiceContext#collectNoteSummaries}. */
+    byte[] summarizeNotes();
+
+    /** This member may have confirmed notes that {@link #recordNote} has not received. */
+    void onNotesMissed();
+
     /** Returns the highest feature level that this replica has executed or, as the primary, appended. */
     int getFeatureLevel();
 

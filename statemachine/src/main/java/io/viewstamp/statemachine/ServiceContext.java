@@ -2,7 +2,9 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,18 @@ public interface ServiceContext {
      * still the primary. Actions run in call order; {@link GroupService#stopServing} discards those that have not run.
      */
     void confirmPrimary(Runnable action);
+
+    /**
+     * As {@link #confirmPrimary}, and the backups of that quorum have first passed {@code note} to {@link
+     * GroupService#recordNote}. Actions run in call order among themselves. Requires {@link FeatureLevel#RENEWAL_RECORDS}.
+     */
+    void confirmNote(byte[] note, Runnable action);
+
+    /**
+     * Passes to {@code consumer} the results of {@link GroupService#summarizeNotes} on backups of this view that form a
+     * quorum with this primary. A backup without a state contributes an empty array. Otherwise as {@link #confirmNote}.
+     */
+    void collectNoteSummaries(Consumer<List<byte[]>> consumer);
 
     /**
      * Runs {@code action} once this replica has applied every entry that was committed before this call. Actions run in

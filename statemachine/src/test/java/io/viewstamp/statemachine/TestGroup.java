@@ -24,9 +24,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,13 @@ public final class TestGroup implements ServiceContext {
 
     /** Streams other than those of grants send only while this is positive. A test decrements it for each response. */
     public int deliveryCapacity = Integer.MAX_VALUE;
+    /** A third member confirms the notes in place of {@link #backup}. */
+    public boolean isBackupMissingNotes;
+
+    /** A new primary gets summaries only if the test passes them to {@link #summaryConsumer}. */
+    public boolean areSummariesWithheld;
+
+    public Consumer<List<byte[]>> summaryConsumer;
 
     public TestGroup(NamespaceOptions options) {
         this.options = options;
@@ -112,6 +121,24 @@ public final class TestGroup implements ServiceContext {
     public void confirmPrimary(Runnable action) {
         confirmationCount++;
         confirmations.add(action);
+    }
+
+    @Override
+    public void confirmNote(byte[] note, Runnable action) {
+        confirmPrimary(() -> {
+            if (!isBackupMissingNotes) {
+                backup.recordNote(note);
+            }
+            action.run();
+        });
+    }
+
+    @Override
+    public void collectNoteSummaries(Consumer<List<byte[]>> consumer) {
+        summaryConsumer = consumer;
+        if (!areSummariesWithheld) {
+            confirmations.add(() -> consumer.accept(List.of(backup.summarizeNotes())));
+        }
     }
 
     @Override
@@ -206,6 +233,14 @@ public final class TestGroup implements ServiceContext {
         byte[] command = uncommitted.remove();
         primary.apply(++commitNumber, command);
         backup.apply(commitNumber, command);
+    }
+
+    /** Commits one entry, and returns the task with which the lagging primary applies it. */
+    public Runnable applyNextEntryOnBackup() {
+        byte[] command = uncommitted.remove();
+        long opNumber = ++commitNumber;
+        backup.apply(opNumber, command);
+        return () -> primary.apply(opNumber, command);
     }
 
     public void runConfirmations() {

@@ -47,7 +47,7 @@ public final class SessionCommands {
     @Command(
             name = "revoke",
             header = "End a session.",
-            description = "Its ephemeral keys are deleted at once. Its elections and shards move after one TTL.")
+            description = "Its ephemeral keys are deleted at once. Its elections and shards move within one TTL.")
     static final class Revoke extends ClientCommand {
         @Parameters(paramLabel = "ID", description = "As printed by 'session list'.")
         long sessionId;

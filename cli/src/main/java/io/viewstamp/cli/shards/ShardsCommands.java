@@ -186,7 +186,7 @@ public final class ShardsCommands {
     @Command(
             name = "evict",
             header = "Remove a worker that does not release its shards, or that will not return.",
-            description = "Revokes its session, so its shards move after one TTL, and drops its reservation and pins.")
+            description = "Revokes its session, so its shards move within one TTL, and drops its reservation and pins.")
     static final class Evict extends WorkerChange {
         @Override
         long applyChange(ShardSetAdmin admin) {

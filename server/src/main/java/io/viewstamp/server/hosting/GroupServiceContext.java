@@ -13,9 +13,11 @@ import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.ServiceContext;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +106,16 @@ final class GroupServiceContext implements ServiceContext {
     @Override
     public void confirmPrimary(Runnable action) {
         group.getReplica().confirmPrimary(action);
+    }
+
+    @Override
+    public void confirmNote(byte[] note, Runnable action) {
+        group.getReplica().confirmNote(note, action);
+    }
+
+    @Override
+    public void collectNoteSummaries(Consumer<List<byte[]>> consumer) {
+        group.getReplica().collectNoteSummaries(consumer);
     }
 
     @Override

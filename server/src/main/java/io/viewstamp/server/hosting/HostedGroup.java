@@ -519,6 +519,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                 .toList();
     }
 
+    @Override
+    public boolean isQuorumReachable() {
+        return listReachablePeers().size() >= getMembers().size() / 2;
+    }
+
     private List<String> getMembers() {
         return report == null ? List.of() : report.configuration().members();
     }
@@ -640,6 +645,21 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         context.observer().onCommandExecuted(groupId, opNumber, command);
         budget.onCommandExecuted(command);
         state.executeCommand(opNumber, command);
+    }
+
+    @Override
+    public void recordNote(byte[] note) {
+        state.recordNote(note);
+    }
+
+    @Override
+    public byte[] summarizeNotes() {
+        return state.summarizeNotes();
+    }
+
+    @Override
+    public void onNotesMissed() {
+        state.onNotesMissed();
     }
 
     @Override

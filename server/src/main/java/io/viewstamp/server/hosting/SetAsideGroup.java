@@ -155,6 +155,12 @@ final class SetAsideGroup {
         public void confirmPrimary(Runnable action) {}
 
         @Override
+        public void confirmNote(byte[] note, Runnable action) {}
+
+        @Override
+        public void collectNoteSummaries(Consumer<List<byte[]>> consumer) {}
+
+        @Override
         public void runAtIterationEnd(Runnable action) {}
 
         @Override

@@ -64,6 +64,7 @@ public final class HostedState implements MeasuredState {
 
     void setService(GroupService loaded) {
         replaceState(loaded, null);
+        loaded.onNotesMissed();
     }
 
     public void resetService() {
@@ -98,6 +99,23 @@ public final class HostedState implements MeasuredState {
     /** A state that is not loaded yet counts as having the lowest level. */
     public int getFeatureLevel() {
         return service == null ? FeatureLevel.INITIAL : service.getFeatureLevel();
+    }
+
+    /** Drops the note while the state is being loaded; {@link #setService} then reports that. */
+    public void recordNote(byte[] note) {
+        if (service != null) {
+            service.recordNote(note);
+        }
+    }
+
+    public byte[] summarizeNotes() {
+        return service == null ? new byte[0] : service.summarizeNotes();
+    }
+
+    public void onNotesMissed() {
+        if (service != null) {
+            service.onNotesMissed();
+        }
     }
 
     public void stopReads() {

@@ -23,10 +23,17 @@ final class BackupReports {
     /** A backup that has had no renewal for this long delays none. */
     private static final long RENEWAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /**
+     * A former primary that is cut off from its backups can hold renewals for this long after the next view has started.
+     * Their delay shows no backlog at a member that serves.
+     */
+    private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
     private final LongSupplier nanoClock;
     private final RenewalBacklog nodeBacklog;
     private long tickCount;
     private long reportedRevision = HistoryPins.NO_REVISION;
+    private long viewStartNanos;
     private long renewingUntilNanos;
     private long nextBacklogReportNanos;
     private long backupBacklogUntilNanos;
@@ -37,14 +44,20 @@ final class BackupReports {
         renewingUntilNanos = nanoClock.getAsLong();
         nextBacklogReportNanos = renewingUntilNanos;
         backupBacklogUntilNanos = renewingUntilNanos;
+        viewStartNanos = renewingUntilNanos;
+    }
+
+    /** This member has become normal in another view or epoch. */
+    void onViewStarted() {
+        viewStartNanos = nanoClock.getAsLong();
     }
 
     /** Called in any role. */
     void onRenewal(RenewSessionsRequest renewal) {
         long nowNanos = nanoClock.getAsLong();
         renewingUntilNanos = nowNanos + RENEWAL_PERIOD_NANOS;
-        nodeBacklog.recordClientDelay(
-                TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(renewal.getDelayMillis())), nowNanos);
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(renewal.getDelayMillis()));
+        nodeBacklog.recordClientDelay(Math.min(delayNanos, nowNanos - viewStartNanos - FAILOVER_NANOS), nowNanos);
     }
 
     /** Called on the ticks of any member, with the oldest revision that its own readers have pinned. */
@@ -59,7 +72,7 @@ final class BackupReports {
     /** Called on a backup's ticks. */
     void sendBacklog(Consumer<ServingMessage.Builder> sender) {
         long nowNanos = nanoClock.getAsLong();
-        if (nodeBacklog.exists(nowNanos)
+        if (nodeBacklog.exists(viewStartNanos, nowNanos)
                 && renewingUntilNanos - nowNanos > 0
                 && nowNanos - nextBacklogReportNanos >= 0) {
             nextBacklogReportNanos = nowNanos + BACKLOG_INTERVAL_NANOS;
@@ -73,6 +86,6 @@ final class BackupReports {
 
     boolean mayRenewalsBeWaiting() {
         long nowNanos = nanoClock.getAsLong();
-        return nodeBacklog.exists(nowNanos) || backupBacklogUntilNanos - nowNanos > 0;
+        return nodeBacklog.exists(viewStartNanos, nowNanos) || backupBacklogUntilNanos - nowNanos > 0;
     }
 }

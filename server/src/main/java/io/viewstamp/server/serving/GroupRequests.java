@@ -59,6 +59,9 @@ public final class GroupRequests implements CallerListener {
     /** Of the latest view in which this replica was normal. */
     private @Nullable Response routeNotice;
 
+    /** Of that same view. */
+    private @Nullable ReplicaReport normalReport;
+
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
     private long requestCount;
@@ -212,9 +215,12 @@ public final class GroupRequests implements CallerListener {
         }
     }
 
-    /** A replica that has long been without a primary may be cut off, and must not hold up every client. */
+    /**
+     * A replica that reaches no quorum, or has long been without a primary, may be cut off. It must not hold up its clients,
+     * whose late renewals would also postpone expiry on the new primary.
+     */
     private boolean isPrimaryExpected() {
-        if (!replica.isBetweenPrimaries()) {
+        if (!replica.isBetweenPrimaries() || !replica.isQuorumReachable()) {
             awaitingPrimary = false;
             return false;
         }
@@ -246,6 +252,13 @@ public final class GroupRequests implements CallerListener {
     public void onStatusChanged(ReplicaReport report) {
         forwarder.abandonRequests();
         if (report.status() == ReplicaStatus.NORMAL) {
+            if (normalReport == null
+                    || normalReport.view() != report.view()
+                    || normalReport.configuration().epoch()
+                            != report.configuration().epoch()) {
+                reports.onViewStarted();
+            }
+            normalReport = report;
             publishRoute(replica.getRoute());
         }
     }
@@ -295,7 +308,8 @@ public final class GroupRequests implements CallerListener {
             replica.listReachablePeers().forEach(node -> channel.sendMessage(node, report));
         });
         String primary = replica.findPrimaryForForwarding();
-        if (primary != null) {
+        // A tick can precede the call of onStatusChanged for a new view.
+        if (primary != null && normalReport != null && primary.equals(normalReport.primary())) {
             reports.sendBacklog(report -> channel.sendMessage(primary, report));
         }
     }

@@ -12,11 +12,13 @@ public final class OutageMeter {
 
     private OptionalLong lastAvailableNanos = OptionalLong.empty();
     private int availableTickCount;
+    private long lastTickNanos;
 
     public void tick(boolean available, long nowNanos) {
-        availableTickCount = available ? availableTickCount + 1 : 0;
+        boolean wasPaused = nowNanos - lastTickNanos >= MIN_OUTAGE_NANOS;
+        lastTickNanos = nowNanos;
+        availableTickCount = available && !wasPaused ? Math.min(availableTickCount + 1, MIN_AVAILABLE_TICKS) : 0;
         if (availableTickCount == MIN_AVAILABLE_TICKS) {
-            availableTickCount = 0;
             lastAvailableNanos = OptionalLong.of(nowNanos);
         }
     }

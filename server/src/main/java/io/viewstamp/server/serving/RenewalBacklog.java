@@ -16,14 +16,17 @@ public final class RenewalBacklog {
     private static final long MAX_REMAINING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final AtomicLong endNanos;
+    private volatile long lastEvidenceNanos;
 
     public RenewalBacklog(long nowNanos) {
         endNanos = new AtomicLong(nowNanos);
+        lastEvidenceNanos = nowNanos;
     }
 
     /** Not cumulative, because one pause of the process delays every loop. */
     public void recordLoopDelay(long delayNanos, long nowNanos) {
         if (delayNanos >= MIN_LOOP_DELAY_NANOS) {
+            lastEvidenceNanos = nowNanos;
             endNanos.updateAndGet(oldNanos ->
                     nowNanos + Math.min(Math.max(oldNanos - nowNanos, 2 * delayNanos), MAX_REMAINING_NANOS));
         }
@@ -32,12 +35,21 @@ public final class RenewalBacklog {
     /** A client has waited this long for its handshake, or has tried this long to renew. */
     public void recordClientDelay(long delayNanos, long nowNanos) {
         if (delayNanos >= MIN_CLIENT_DELAY_NANOS) {
+            lastEvidenceNanos = nowNanos;
             endNanos.updateAndGet(oldNanos -> nowNanos
                     + Math.min(Math.max(0, oldNanos - nowNanos) + NANOS_PER_DELAYED_CLIENT, MAX_REMAINING_NANOS));
         }
     }
 
-    boolean exists(long nowNanos) {
-        return endNanos.get() - nowNanos > 0;
+    /**
+     * Returns whether renewals may be waiting for a member that entered its view at {@code viewStartNanos}. Only the part of
+     * a delay within that view counts, so the pause that has deposed a primary is no evidence in its next view.
+     */
+    boolean exists(long viewStartNanos, long nowNanos) {
+        long evidenceNanos = lastEvidenceNanos;
+        long maxDelayNanos = evidenceNanos - viewStartNanos;
+        return endNanos.get() - nowNanos > 0
+                && maxDelayNanos >= MIN_LOOP_DELAY_NANOS
+                && nowNanos - evidenceNanos < 2 * maxDelayNanos;
     }
 }

@@ -22,6 +22,9 @@ public interface ServingReplica {
     @Nullable
     String findPrimaryForForwarding();
 
+    /** Returns true if this member and the other reachable ones form a quorum. */
+    boolean isQuorumReachable();
+
     /** Returns the other reachable members. */
     List<String> listReachablePeers();
 

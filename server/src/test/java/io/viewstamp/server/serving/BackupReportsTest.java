@@ -8,6 +8,7 @@ import io.viewstamp.statemachine.HistoryPins;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BackupReportsTest {
@@ -18,6 +19,11 @@ class BackupReportsTest {
     private final BackupReports backup = new BackupReports(() -> nowNanos, backlog);
     private final BackupReports primary = new BackupReports(() -> nowNanos, new RenewalBacklog(nowNanos));
     private final List<ServingMessage> messages = new ArrayList<>();
+
+    @BeforeEach
+    void serveForAMinute() {
+        nowNanos += TimeUnit.MINUTES.toNanos(1);
+    }
 
     private void runTicks(int tickCount, long pinnedRevision) {
         for (int index = 0; index < tickCount; index++) {
@@ -62,6 +68,29 @@ class BackupReportsTest {
         backlog.recordLoopDelay(100 * TICK_NANOS, nowNanos);
         runTicks(10, HistoryPins.NO_REVISION);
         assertThat(messages).isEmpty();
+    }
+
+    @Test
+    void pauseOfADeposedPrimaryIsNoBacklogInItsNextView() {
+        backup.onRenewal(RenewSessionsRequest.getDefaultInstance());
+        backup.onViewStarted();
+        nowNanos += TICK_NANOS;
+        backlog.recordLoopDelay(100 * TICK_NANOS, nowNanos);
+        runTicks(200, HistoryPins.NO_REVISION);
+        assertThat(messages).isEmpty();
+    }
+
+    @Test
+    void delayOfARenewalThatMayHaveWaitedForTheFormerPrimaryIsNoBacklog() {
+        RenewSessionsRequest lateRenewal =
+                RenewSessionsRequest.newBuilder().setDelayMillis(900).build();
+        primary.onViewStarted();
+        nowNanos += 140 * TICK_NANOS;
+        primary.onRenewal(lateRenewal);
+        assertThat(primary.mayRenewalsBeWaiting()).isFalse();
+        nowNanos += 20 * TICK_NANOS;
+        primary.onRenewal(lateRenewal);
+        assertThat(primary.mayRenewalsBeWaiting()).isTrue();
     }
 
     @Test

@@ -169,6 +169,7 @@ public final class LogExecutor {
                     state.shardSets.onGrantsResumed();
                 }
             }
+            case HOLD_LIMIT -> state.effects.holdLimit = entry.getHoldLimit();
             case ELAPSED_TIMERS -> entry.getElapsedTimers().getIdsList().forEach(state.shardSets.timers::fire);
             case TIMER_PROGRESS -> {
                 state.replayCost.chargeScan(state.shardSets.timers.getRunningCount());

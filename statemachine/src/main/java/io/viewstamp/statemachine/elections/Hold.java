@@ -40,6 +40,15 @@ public final class Hold {
         return nowNanos - startNanos >= TimeUnit.MILLISECONDS.toNanos(durationMillis);
     }
 
+    /** Makes this replica's timer elapse within {@code remainingMillis}. */
+    public void limitTimer(long nowNanos, long remainingMillis) {
+        long limitedStartNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(durationMillis - remainingMillis);
+        if (!isTimerStarted || limitedStartNanos - startNanos < 0) {
+            isTimerStarted = true;
+            startNanos = limitedStartNanos;
+        }
+    }
+
     /** Returns the whole duration while this replica's timer has not started. */
     public long getRemainingMillis(long nowNanos) {
         return Math.max(

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.log;
 
 import io.viewstamp.statemachine.ServiceContext;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The clock against which sessions expire. It never runs faster than the monotonic clock, so no renewal is shortened,
@@ -38,15 +39,15 @@ public final class ServingClock {
         return TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
     }
 
-    /** Unless a probe is in progress, asks the quorum for a confirmation and then runs {@code action}. */
-    public void probeQuorum(Runnable action) {
+    /** Unless a probe is in progress, asks the quorum through {@code confirmation} and then runs {@code action}. */
+    public void probeQuorum(Consumer<Runnable> confirmation, Runnable action) {
         if (isProbing) {
             return;
         }
         getElapsedMillis();
         isProbing = true;
         probeStartNanos = lastReadNanos;
-        context.confirmPrimary(() -> {
+        confirmation.accept(() -> {
             getElapsedMillis();
             isProbing = false;
             action.run();

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.namespace;
 
 import io.viewstamp.statemachine.elections.GrantChanges;
+import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.sessions.Session;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,10 @@ public final class Effects {
 
     public @Nullable Session openedSession;
 
+    public @Nullable HoldLimit holdLimit;
+
     public void clear() {
+        holdLimit = null;
         keyChangeCount = 0;
         grants.clear();
         endedSessions.clear();

@@ -21,6 +21,7 @@ import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.commands.LogExecutor;
 import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.elections.Hold;
+import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.KeyDifferences;
 import io.viewstamp.statemachine.keys.KeyRange;
@@ -28,6 +29,7 @@ import io.viewstamp.statemachine.keys.KeyTree;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.sessions.RenewalRecord;
 import io.viewstamp.statemachine.snapshot.NamespaceSnapshot;
 import io.viewstamp.statemachine.snapshot.SnapshotMeter;
 import io.viewstamp.statemachine.work.WorkBudget;
@@ -48,6 +50,7 @@ public final class NamespaceService implements GroupService {
     private final LogExecutor executor;
     private final HistoryPins pins;
     private final ApplyQueue applyQueue;
+    private final RenewalRecord renewalRecord;
     private @Nullable LogEntry suspendedEntry;
     private int servingStopCount;
     private long processedRecordCount;
@@ -65,6 +68,7 @@ public final class NamespaceService implements GroupService {
         this.executor = new LogExecutor(state);
         this.pins = new HistoryPins(context, options);
         this.applyQueue = new ApplyQueue(context);
+        this.renewalRecord = new RenewalRecord(context, state.sessions, state);
     }
 
     /** Returns an empty namespace, which serves clients after an {@code activate} command. */
@@ -131,6 +135,7 @@ public final class NamespaceService implements GroupService {
         WorkBudget budget = options.createWorkBudget();
         // Reads and the loading of a snapshot charge replayCost too, but a replay does not repeat them.
         long initialRecordCount = state.replayCost.getRecordCount();
+        int initialLevel = state.featureLevel;
         if (primary == null) {
             applyAsBackup(opNumber, command, budget);
         } else {
@@ -141,6 +146,24 @@ public final class NamespaceService implements GroupService {
             reads.afterApplyStep();
         }
         pins.removePinsBefore(state.keys.getCompactRevision());
+        if (state.featureLevel != initialLevel) {
+            // The renewals of a lower level may have had no notes.
+            renewalRecord.restart();
+        }
+        updateLocalTimers();
+        return !state.isSuspended();
+    }
+
+    /** Applies the effects of the last entry to the timers that each replica keeps on its own clock. */
+    private void updateLocalTimers() {
+        if (state.effects.openedSession != null) {
+            renewalRecord.onSessionOpened(state.effects.openedSession);
+        }
+        HoldLimit limit = state.effects.holdLimit;
+        Hold hold = limit == null ? null : state.elections.findHold(limit.getHoldId());
+        if (limit != null && hold != null) {
+            hold.limitTimer(context.getNanoTime(), limit.getRemainingMillis());
+        }
         state.shardSets.timers.setDeadlines(context);
         if (state.effects.grants.addedHold != null) {
             state.effects.grants.addedHold.pollTimer(context.getNanoTime());
@@ -150,7 +173,6 @@ public final class NamespaceService implements GroupService {
                 lockHold.pollTimer(context.getNanoTime());
             }
         }
-        return !state.isSuspended();
     }
 
     private void applyAsBackup(long opNumber, byte[] command, WorkBudget budget) {
@@ -172,7 +194,7 @@ public final class NamespaceService implements GroupService {
         int stopCount = servingStopCount;
         runAfterApplied(() -> {
             if (stopCount == servingStopCount) {
-                primary = new WriteProcessor(context, options, state, executor, pins, applyQueue);
+                primary = new WriteProcessor(context, options, state, executor, pins, applyQueue, renewalRecord);
             }
         });
     }
@@ -205,6 +227,21 @@ public final class NamespaceService implements GroupService {
                     .setRoute(context.getRoute())
                     .build());
         }
+    }
+
+    @Override
+    public void recordNote(byte[] note) {
+        renewalRecord.recordNote(note);
+    }
+
+    @Override
+    public byte[] summarizeNotes() {
+        return renewalRecord.createSummary();
+    }
+
+    @Override
+    public void onNotesMissed() {
+        renewalRecord.restart();
     }
 
     @Override

@@ -27,6 +27,7 @@ import io.viewstamp.statemachine.commands.PrimaryInputs;
 import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.elections.Hold;
+import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.keys.Compactor;
@@ -36,6 +37,7 @@ import io.viewstamp.statemachine.log.LoggedTimerQueue;
 import io.viewstamp.statemachine.log.ServingClock;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.planner.PlanScheduler;
+import io.viewstamp.statemachine.sessions.RenewalRecord;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTimers;
 import io.viewstamp.statemachine.tickets.TicketTable;
@@ -90,7 +92,8 @@ final class WriteProcessor implements PrimaryInputs {
             NamespaceState state,
             LogExecutor executor,
             HistoryPins pins,
-            ApplyQueue applyQueue) {
+            ApplyQueue applyQueue,
+            RenewalRecord renewalRecord) {
         this.context = context;
         this.options = options;
         this.state = state;
@@ -98,7 +101,7 @@ final class WriteProcessor implements PrimaryInputs {
         this.applyQueue = applyQueue;
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions, state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
-        this.sessionTimers = new SessionTimers(state.sessions, state, context, clock, log);
+        this.sessionTimers = new SessionTimers(state.sessions, state, context, clock, log, renewalRecord);
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
@@ -178,7 +181,16 @@ final class WriteProcessor implements PrimaryInputs {
                     MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");
         }
         unconfirmedRequests.add(new UnconfirmedRequest(request, caller));
-        context.confirmPrimary(confirmationAction);
+        confirmRenewal(request.getRenewSessions().getSessionsList(), confirmationAction);
+    }
+
+    /** Uses the logged level, because a backup may apply that level, and start its record, before this replica does. */
+    private void confirmRenewal(List<SessionRef> references, Runnable action) {
+        if (upgrade.getLoggedLevel() >= FeatureLevel.RENEWAL_RECORDS) {
+            context.confirmNote(sessionTimers.noteRenewal(references), action);
+        } else {
+            context.confirmPrimary(action);
+        }
     }
 
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
@@ -343,6 +355,10 @@ final class WriteProcessor implements PrimaryInputs {
         if (entry.hasEndHoldId()) {
             endingHoldIds.remove(entry.getEndHoldId());
         }
+        Command command = entry.getWrite().getCommand();
+        if (command.hasRevokeSession() || command.getManageShardSet().hasEvict()) {
+            limitHold(opNumber);
+        }
         sessionTimers.onApplied(entry, state.effects.openedSession, state.effects.endedSessions);
         ClientRequest request = submission.request();
         Caller caller = submission.caller();
@@ -358,6 +374,24 @@ final class WriteProcessor implements PrimaryInputs {
             context.runAtIterationEnd(this::continueExpiry);
         }
         tickCompactorIfDue();
+    }
+
+    /** Ends the hold of the revocation at {@code opNumber} with the last deadline of its sessions, not after a whole TTL. */
+    private void limitHold(long opNumber) {
+        Hold hold = state.elections.findHold(opNumber);
+        if (hold == null) {
+            return;
+        }
+        long remainingMillis = state.effects.endedSessions.stream()
+                .mapToLong(sessionTimers::getRemainingMillis)
+                .max()
+                .orElseThrow();
+        hold.limitTimer(context.getNanoTime(), remainingMillis);
+        if (upgrade.getLoggedLevel() >= FeatureLevel.RENEWAL_RECORDS) {
+            // If the log is full, only a later primary waits for the whole TTL.
+            log.submit(LogEntry.newBuilder()
+                    .setHoldLimit(HoldLimit.newBuilder().setHoldId(hold.id).setRemainingMillis(remainingMillis)));
+        }
     }
 
     /**
@@ -413,16 +447,21 @@ final class WriteProcessor implements PrimaryInputs {
         // Probes bound the part of an outage that counts against sessions.
         long nowMillis = clock.getMillis();
         long intervalMillis = sessionTimers.getShortestTtlMillis() / 4;
-        if (nowMillis - lastProbeMillis >= intervalMillis || sessionTimers.hasOverdueSession()) {
+        if (sessionTimers.hasOverdueSession() || nowMillis - lastProbeMillis >= intervalMillis) {
             lastProbeMillis = nowMillis;
-            clock.probeQuorum(this::onProbeConfirmed);
+            probeQuorum();
         }
     }
 
     private void continueExpiry() {
         if (!isStopped && sessionTimers.hasOverdueSession()) {
-            clock.probeQuorum(this::onProbeConfirmed);
+            probeQuorum();
         }
+    }
+
+    /** The empty note keeps the clocks of the backups' renewal records running. */
+    private void probeQuorum() {
+        clock.probeQuorum(action -> confirmRenewal(List.of(), action), this::onProbeConfirmed);
     }
 
     private void onProbeConfirmed() {

@@ -23,6 +23,9 @@ public final class Session {
     /** A Bloom filter of the keys of all such puts; see {@code AcquisitionLimit.computeKeyBits}. */
     public long confirmedKeyBits;
 
+    /** Not replicated: the clock of this replica's {@link RenewalRecord} at the last renewal that it has noted. */
+    long notedNanos;
+
     boolean hasEnded;
 
     Session(long id, long generation, long ttlMillis) {

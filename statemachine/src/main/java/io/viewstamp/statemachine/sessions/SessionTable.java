@@ -119,6 +119,11 @@ public final class SessionTable {
         return sessionCountsByTtl.isEmpty() ? 0 : sessionCountsByTtl.lastKey();
     }
 
+    /** Returns 0 without sessions. */
+    long getShortestTtlMillis() {
+        return sessionCountsByTtl.isEmpty() ? 0 : sessionCountsByTtl.firstKey();
+    }
+
     public void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);

@@ -7,6 +7,7 @@ import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LateSessions;
 import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.format.RenewalNote;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.log.ServingClock;
@@ -15,16 +16,19 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's session deadlines, on the {@link ServingClock}.
  *
- * <p>A renewal normally writes no log entry, so a new primary must assume that every session was renewed just before
- * the view change. To keep repeated view changes from extending a dead session forever, it marks the sessions that
- * are late as idle. If its predecessor did not serve long enough for that, its first entry marks all sessions. The renewal of an idle session is acknowledged only after a log entry has cleared the mark. A session
+ * <p>A renewal normally writes no log entry, so a new primary first assumes that every session was renewed just before
+ * the view change. From feature level 4, it then moves the deadlines back to the ages in a quorum's {@link RenewalRecord}s.
+ *
+ * <p>Records restart with their members. To keep repeated restarts from extending a dead session forever, a new primary
+ * also marks the sessions that are late as idle. If its predecessor did not serve long enough for that, its first entry
+ * marks all sessions. The renewal of an idle session is acknowledged only after a log entry has cleared the mark. A session
  * that is still idle at the next view change has therefore had no acknowledged renewal since it was marked, and keeps
  * its deadline. The primary logs the serving clock while idle sessions exist, so that its successor continues from
  * there.
@@ -76,10 +80,14 @@ public final class SessionTimers {
     private final SessionTable sessions;
     private final ServingClock clock;
     private final LogWriter log;
+    private final RenewalRecord record;
     private final Long2ObjectOpenHashMap<Timer> timers = new Long2ObjectOpenHashMap<>();
-    private final TreeSet<Timer> queue =
-            new TreeSet<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
+
+    /** Also holds the timers of ended sessions, until they are due or outnumber the others. */
+    private final PriorityQueue<Timer> queue =
+            new PriorityQueue<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
                     .thenComparingLong(timer -> timer.session.id));
+
     private final PostponementTimer postponement;
     private final long startMillis;
     private final long graceEndMillis;
@@ -89,6 +97,7 @@ public final class SessionTimers {
 
     private int expiringCount;
     private boolean isMarkPending;
+    private boolean isExpiryPostponed;
     private long shortestTtlMillis = Long.MAX_VALUE;
     private long nextClockEntryElapsedMillis = MIN_CLOCK_ENTRY_INTERVAL_MILLIS;
 
@@ -97,7 +106,9 @@ public final class SessionTimers {
             FeatureLevelSource features,
             ServiceContext context,
             ServingClock clock,
-            LogWriter log) {
+            LogWriter log,
+            RenewalRecord record) {
+        this.record = record;
         this.context = context;
         this.sessions = sessions;
         this.clock = clock;
@@ -119,6 +130,36 @@ public final class SessionTimers {
                 && (firstEntry != null || sessions.areLateMarksIncomplete)) {
             uncheckedTimers = new ArrayDeque<>(queue);
         }
+        this.isExpiryPostponed = startMillis < graceEndMillis;
+        record.onViewStarted();
+        if (features.hasFeatureLevel(FeatureLevel.RENEWAL_RECORDS) && !timers.isEmpty()) {
+            context.collectNoteSummaries(this::restoreDeadlines);
+        }
+    }
+
+    /** Moves deadlines back to the last renewal that a quorum may have confirmed. The ages count from their arrival. */
+    private void restoreDeadlines(List<byte[]> summaries) {
+        // The serving clock is read last, so that a pause in between makes no deadline earlier.
+        record.advanceClock();
+        long nowMillis = clock.getMillis();
+        QuorumAges ages = new QuorumAges(record, summaries);
+        List<Timer> queuedTimers = List.copyOf(queue);
+        queue.clear();
+        for (Timer timer : queuedTimers) {
+            timer.deadlineMillis = Math.min(
+                    timer.deadlineMillis, computeDeadline(timer.session, nowMillis - ages.getAgeMillis(timer.session)));
+            enqueueTimer(timer);
+        }
+    }
+
+    /** Records a renewal of {@code references} on this replica, and returns the note for the backups. */
+    public byte[] noteRenewal(List<SessionRef> references) {
+        RenewalNote.Builder builder = RenewalNote.newBuilder().setIsExpiryPostponed(isExpiryPostponed);
+        // An unknown session is included, because its opening may be applied before the renewal is answered.
+        references.forEach(reference -> builder.addSessionIds(reference.getSessionId()));
+        RenewalNote note = builder.build();
+        record.recordNote(note);
+        return note.toByteArray();
     }
 
     /** Returns the entry with which a new primary must begin, if any. */
@@ -172,8 +213,12 @@ public final class SessionTimers {
     }
 
     private static void extendDeadline(Timer timer, long renewalMillis) {
+        timer.deadlineMillis = computeDeadline(timer.session, renewalMillis);
+    }
+
+    private static long computeDeadline(Session session, long renewalMillis) {
         // The added millisecond covers the rounding of the clock.
-        timer.deadlineMillis = renewalMillis + timer.session.ttlMillis + 1;
+        return renewalMillis + session.ttlMillis + 1;
     }
 
     private void enqueueTimer(Timer timer) {
@@ -204,9 +249,10 @@ public final class SessionTimers {
             Timer timer = timers.remove(session.id);
             if (timer.isExpiring) {
                 expiringCount--;
-            } else {
-                queue.remove(timer);
             }
+        }
+        if (queue.size() > 2 * timers.size()) {
+            queue.removeIf(timer -> timer.session.hasEnded);
         }
     }
 
@@ -249,17 +295,20 @@ public final class SessionTimers {
     private long getExpiryMillis() {
         long nowMillis = clock.getMillis();
         postponement.recordClocks(context.getNanoTime(), nowMillis);
-        return nowMillis < graceEndMillis || context.mayRenewalsBeWaiting()
-                ? postponement.getExpiryMillis()
-                : nowMillis;
+        isExpiryPostponed = nowMillis < graceEndMillis || context.mayRenewalsBeWaiting();
+        return isExpiryPostponed ? postponement.getExpiryMillis() : nowMillis;
     }
 
     private @Nullable Timer findOverdueTimer(long nowMillis) {
-        while (!queue.isEmpty() && queue.first().queuedDeadlineMillis <= nowMillis) {
-            if (queue.first().deadlineMillis <= nowMillis) {
-                return queue.first();
+        while (!queue.isEmpty() && queue.element().queuedDeadlineMillis <= nowMillis) {
+            Timer timer = queue.element();
+            if (timer.session.hasEnded) {
+                queue.remove();
+            } else if (timer.deadlineMillis <= nowMillis) {
+                return timer;
+            } else {
+                enqueueTimer(queue.remove());
             }
-            enqueueTimer(queue.removeFirst());
         }
         return null;
     }
@@ -271,7 +320,7 @@ public final class SessionTimers {
             List<Timer> batch = new ArrayList<>();
             SessionList.Builder references = SessionList.newBuilder();
             while (batch.size() < MAX_SESSIONS_PER_EXPIRY && findOverdueTimer(nowMillis) != null) {
-                Timer timer = queue.removeFirst();
+                Timer timer = queue.remove();
                 batch.add(timer);
                 references.addSessions(toReference(timer.session));
             }

@@ -119,6 +119,7 @@ class ElectionTest {
         group.execute(joinShardSet("s", 1, shortSessionId));
         group.advanceTime(100);
         assertThat(group.getLeader("s/0").getSessionId()).isEqualTo(shortSessionId);
+        assertThat(group.tryRenew(shortSessionId)).isTrue();
         group.execute(revokeSession(shortSessionId));
         assertThat(group.tryRenew(shortSessionId)).isFalse();
         assertThat(group.getFailureCode(put("k", "v").setFence(toFence("e", token))))

@@ -62,6 +62,7 @@ class ShardOperationsTest {
     void removedShardKeepsTheWaitAfterARevocation() {
         List<TestFleet.Member> members = fleet.start(2);
         List<Integer> heldShards = members.getFirst().getShards();
+        assertThat(group.tryRenew(members.getFirst().sessionId)).isTrue();
         members.getFirst().crash();
         fleet.manage(request -> request.setEvict("w0"));
         fleet.manage(request -> request.setResize(1));
@@ -207,10 +208,24 @@ class ShardOperationsTest {
     }
 
     @Test
+    void shardsOfAnEvictedWorkerMoveNoLaterThanAfterItsExpiry() {
+        TestFleet.Member crashed = fleet.start(2).getFirst();
+        assertThat(group.tryRenew(crashed.sessionId)).isTrue();
+        crashed.crash();
+        fleet.runFor(TestFleet.TTL_MILLIS / 2);
+        fleet.manage(request -> request.setEvict("w0"));
+        fleet.runFor(TestFleet.TTL_MILLIS / 2 - 20);
+        assertThat(fleet.getLoads()).containsExactly(6);
+        fleet.runFor(40);
+        assertThat(fleet.getLoads()).containsExactly(12);
+    }
+
+    @Test
     void evictionOfAStuckPredecessorLeavesItsSuccessor() {
         TestFleet.Member predecessor = fleet.start(1).getFirst();
         predecessor.crash();
         fleet.join(fleet.createJoin("w0"));
+        assertThat(group.tryRenew(predecessor.sessionId)).isTrue();
         fleet.manage(request -> request.setEvict(Long.toString(predecessor.sessionId)));
         assertThat(group.hasSession(predecessor.sessionId)).isFalse();
         fleet.runFor(TestFleet.TTL_MILLIS - 20);

@@ -41,6 +41,9 @@ public final class Call implements Runnable {
     /** The only group that may serve this call; 0 for whichever group has the namespace's name. */
     long pinnedGroupId;
 
+    /** True for a stream that leaves a deposed primary at once, where others wait for its failure. */
+    boolean isUrgent;
+
     /** True if the call counts toward the client's limit of pending calls. */
     boolean admitted;
 
@@ -134,6 +137,12 @@ public final class Call implements Runnable {
     /** Makes the call fail with NAMESPACE_NOT_FOUND once {@code groupId} has ended; 0 pins nothing. */
     public Call pinToGroup(long groupId) {
         this.pinnedGroupId = groupId;
+        return this;
+    }
+
+    /** Marks a stream that is cheap to reopen, and whose delay leaves shards unserved. */
+    public Call markUrgent() {
+        this.isUrgent = true;
         return this;
     }
 

@@ -505,6 +505,11 @@ public final class NamespaceChannel {
         }
 
         @Override
+        public void onPrimaryDeposed(Member formerPrimary) {
+            calls.retryUrgentStreams(formerPrimary);
+        }
+
+        @Override
         public void onResolveFailed(Failure failure) {
             calls.failCalls(calls.listCalls(), failure);
         }

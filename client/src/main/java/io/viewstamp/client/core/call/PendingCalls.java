@@ -164,6 +164,15 @@ final class PendingCalls {
         }
     }
 
+    /** Reopens the established urgent streams of {@code member}. */
+    void retryUrgentStreams(Member member) {
+        for (Call call : listCalls()) {
+            if (call.isUrgent && call.queue == null && Objects.requireNonNull(call.openAttempts).member == member) {
+                scheduleRetry(call);
+            }
+        }
+    }
+
     void onConnectionLost(NodeConnection connection) {
         for (Call call : listCalls()) {
             for (Attempt attempt = call.openAttempts; attempt != null; attempt = attempt.previous) {

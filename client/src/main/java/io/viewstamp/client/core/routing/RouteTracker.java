@@ -31,6 +31,12 @@ public final class RouteTracker {
         /** The members, their order or their condition may have changed. */
         void onMembersChanged();
 
+        /**
+         * Another member has reported the successor of {@code formerPrimary}. If that one is cut off from its backups, it
+         * still answers pings, and needs seconds to end its streams. A call of {@link #onMembersChanged} follows.
+         */
+        void onPrimaryDeposed(Member formerPrimary);
+
         /** No route is known, and none can be found. */
         void onResolveFailed(Failure failure);
     }
@@ -196,6 +202,7 @@ public final class RouteTracker {
             if ((formerPrimary.hasCalls() || selector.isPreferred(formerPrimary)) && !formerPrimary.isLate(nowNanos)) {
                 formerPrimary.markLateUntil(nowNanos + SECOND_NANOS);
             }
+            listener.onPrimaryDeposed(formerPrimary);
         }
         listener.onMembersChanged();
     }

@@ -45,7 +45,8 @@ final class GrantStream implements Completion {
                                             .setSession(session.getReference())
                                             .setResumeRevision(resumeRevision)),
                             this)
-                    .pinToGroup(session.getGroupId());
+                    .pinToGroup(session.getGroupId())
+                    .markUrgent();
             call.start();
         }
     }

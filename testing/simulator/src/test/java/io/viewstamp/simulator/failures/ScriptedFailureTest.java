@@ -47,7 +47,7 @@ abstract class ScriptedFailureTest {
         connectClient();
     }
 
-    private void connectClient() {
+    void connectClient() {
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         client = new ScriptedClient(cluster, "worker");
         primary = client.findPrimary();

@@ -18,8 +18,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A primary and a backup on one log, with three open sessions, and limits that short inputs reach. */
@@ -176,6 +178,19 @@ final class FuzzedNamespace implements ServiceContext, Caller {
     @Override
     public void confirmPrimary(Runnable action) {
         confirmations.add(action);
+    }
+
+    @Override
+    public void confirmNote(byte[] note, Runnable action) {
+        confirmations.add(() -> {
+            backup.recordNote(note);
+            action.run();
+        });
+    }
+
+    @Override
+    public void collectNoteSummaries(Consumer<List<byte[]>> consumer) {
+        confirmations.add(() -> consumer.accept(List.of(backup.summarizeNotes())));
     }
 
     @Override

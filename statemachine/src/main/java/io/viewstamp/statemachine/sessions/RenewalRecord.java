@@ -1,0 +1,130 @@
+package io.viewstamp.statemachine.sessions;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.statemachine.FeatureLevelSource;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.format.RenewalNote;
+import io.viewstamp.statemachine.format.RenewalSummary;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time at which this replica last noted a renewal of each session, in any role and only in memory. A quorum notes
+ * each acknowledged renewal, so the lowest age in any quorum of records is at most the time since it was sent.
+ * journal/decisions/renewal-records.md has the argument.
+ *
+ * <p>The gap between two signs of a serving primary counts as at most a third of the shortest TTL, so a client that renews
+ * on time has another third left after a slow failover.
+ */
+public final class RenewalRecord {
+    /** Keeps a summary below 2 MB. */
+    static final int MAX_SUMMARY_SESSIONS = 131_072;
+
+    /** A gap that exceeds its limit by more than this is an outage, of which nothing counts. */
+    private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ServiceContext context;
+    private final SessionTable sessions;
+    private final FeatureLevelSource features;
+
+    /** False until the first reading, because a state may be constructed on another thread. */
+    private boolean isClockStarted;
+
+    private long lastReadNanos;
+
+    /** The record's clock, which never runs faster than the monotonic clock. */
+    private long clockNanos;
+
+    /** Every session counts as renewed at this value of the record's clock. */
+    private long restartNanos;
+
+    private boolean wasExpiryPostponed;
+
+    public RenewalRecord(ServiceContext context, SessionTable sessions, FeatureLevelSource features) {
+        this.context = context;
+        this.sessions = sessions;
+        this.features = features;
+    }
+
+    /** Advances the record's clock to a moment at which a primary serves. */
+    void advanceClock() {
+        long nowNanos = context.getNanoTime();
+        if (isClockStarted) {
+            long maxGapNanos = TimeUnit.MILLISECONDS.toNanos(sessions.getShortestTtlMillis() / 3);
+            long gapNanos = nowNanos - lastReadNanos;
+            clockNanos += gapNanos - maxGapNanos > MIN_OUTAGE_NANOS ? 0 : Math.min(gapNanos, maxGapNanos);
+        }
+        isClockStarted = true;
+        lastReadNanos = nowNanos;
+    }
+
+    /** Counts every session as renewed now, because this replica may have missed renewals. */
+    public void restart() {
+        advanceClock();
+        restartNanos = clockNanos;
+    }
+
+    /** The opening counts as a renewal, and covers the notes that named the session before this replica knew it. */
+    public void onSessionOpened(Session session) {
+        advanceClock();
+        session.notedNanos = clockNanos;
+    }
+
+    public void recordNote(byte[] encodedNote) {
+        try {
+            recordNote(RenewalNote.parseFrom(encodedNote));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    void recordNote(RenewalNote note) {
+        advanceClock();
+        wasExpiryPostponed = note.getIsExpiryPostponed();
+        for (int index = 0; index < note.getSessionIdsCount(); index++) {
+            Session session = sessions.findSession(note.getSessionIds(index), 0);
+            if (session != null) {
+                session.notedNanos = clockNanos;
+            }
+        }
+    }
+
+    /** A new primary serves. The renewals that waited for its predecessor are in no record. */
+    void onViewStarted() {
+        advanceClock();
+        if (wasExpiryPostponed) {
+            wasExpiryPostponed = false;
+            restart();
+        }
+    }
+
+    /** Returns the age at the last reading of the clock, rounded down. */
+    long getAgeMillis(Session session) {
+        return TimeUnit.NANOSECONDS.toMillis(clockNanos - Math.max(session.notedNanos, restartNanos));
+    }
+
+    /** Returns this backup's {@link RenewalSummary} for a new primary. */
+    public byte[] createSummary() {
+        onViewStarted();
+        RenewalSummary.Builder summary = RenewalSummary.newBuilder();
+        if (features.hasFeatureLevel(FeatureLevel.RENEWAL_RECORDS)) {
+            addSessions(summary, true);
+            addSessions(summary, false);
+        }
+        return summary.build().toByteArray();
+    }
+
+    /** Adds either the sessions that have missed a renewal, or the others, as far as they fit. */
+    private void addSessions(RenewalSummary.Builder summary, boolean isLate) {
+        for (Session session : sessions.getSessions()) {
+            if (summary.getSessionIdsCount() == MAX_SUMMARY_SESSIONS) {
+                return;
+            }
+            long ageMillis = getAgeMillis(session);
+            if (isLate == (ageMillis > session.ttlMillis / 2)) {
+                summary.addSessionIds(session.id).addAgesMillis(ageMillis);
+            }
+        }
+    }
+}
