@@ -7,15 +7,20 @@ import io.viewstamp.server.api.PeerDisk;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What handshakes check beyond a node's name: its disk, and for an empty node its seeds. Thread-safe. */
 public final class PeerIdentities {
+    /** A seed calls a joining node back before it has that node's seeds hash, and is refused until the join ends. */
+    private static final long JOIN_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final String ownName;
     private final Map<String, PeerDisk> disksByNode = new ConcurrentHashMap<>();
     private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
     private volatile DiskVersion ownDisk = DiskVersion.getDefaultInstance();
     private volatile long ownSeedsHash;
+    private @Nullable Long firstRefusalNanos;
 
     PeerIdentities(String ownName) {
         this.ownName = ownName;
@@ -59,6 +64,14 @@ public final class PeerIdentities {
     /** Returns true if the sender's cluster has a member with this node's name and configuration. */
     boolean isOwnInvitation(PeerHello peer) {
         return !peer.getExpectedNodeRemoved() && peer.getExpectedSeedsHash() == ownSeedsHash;
+    }
+
+    /** Records the refusal of an invitation. Returns true once such refusals have lasted longer than a join does. */
+    synchronized boolean recordRefusedInvitation(long nowNanos) {
+        if (firstRefusalNanos == null) {
+            firstRefusalNanos = nowNanos;
+        }
+        return nowNanos - firstRefusalNanos >= JOIN_GRACE_NANOS;
     }
 
     /** Returns the disk that has superseded the sender of {@code hello}, or null. */
