@@ -6,6 +6,7 @@ import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
 import io.viewstamp.storage.DiskId;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,26 @@ class DiskIdentityTest {
         assertThat(original.isRunning()).isFalse();
         cluster.waitUntilHealthy("default");
         assertHolder("second");
+    }
+
+    @Test
+    @ExpectedFailure("An empty node takes the name of a node that runs and answers at another address")
+    void runningNodeKeepsItsNameAgainstAnEmptyOne() {
+        // The two processes refute each other's member entry, so the timing decides which one the others contact.
+        original.expectExit();
+        for (int attempt = 0; attempt < 10; attempt++) {
+            String host = "duplicate" + attempt;
+            cluster.addNode("n1", host, List.of("n1", "n2", "n3"));
+            cluster.getNode(host).expectExit();
+            original.pause(100L * attempt);
+
+            cluster.runForMillis(15_000);
+
+            assertThat(original.isRunning()).as("n1 runs after attempt=%d", attempt).isTrue();
+            if (cluster.getNode(host).isRunning()) {
+                cluster.getNode(host).kill();
+            }
+        }
     }
 
     @Test
