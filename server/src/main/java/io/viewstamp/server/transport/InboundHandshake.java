@@ -121,7 +121,9 @@ final class InboundHandshake implements ChannelListener {
             // This address may have belonged to a seed or to an earlier node of the peer's cluster.
             String problem = "node " + reply.getNodeName() + " joins cluster_id="
                     + Transport.formatClusterId(hello.getClusterId()) + " only through its own seeds";
-            if (transport.getIdentities().recordRefusedInvitation(channel.getLoop().getNanoTime())) {
+            if (transport
+                    .getIdentities()
+                    .recordRefusedInvitation(channel.getLoop().getNanoTime())) {
                 logRefusal(problem, problem);
             }
             refuse(reply, FailureCode.UNAVAILABLE, problem);

@@ -66,7 +66,9 @@ class DiskIdentityTest {
 
             cluster.runForMillis(15_000);
 
-            assertThat(original.isRunning()).as("n1 runs after attempt=%d", attempt).isTrue();
+            assertThat(original.isRunning())
+                    .as("n1 runs after attempt=%d", attempt)
+                    .isTrue();
             if (cluster.getNode(host).isRunning()) {
                 cluster.getNode(host).kill();
             }
