@@ -79,3 +79,40 @@ A summary lists at most 131,072 sessions, the late ones first, which keeps it be
 - **The outage meter sampled every 500 ms,** so a failover of 500 to 1,000 ms counted as an outage at random. That was cheap while every TTL started again. It now samples each tick.
 - **Evidence recorded just after the view's start.** A resumed process may read the new view before the tick that measures its pause. Evidence
   therefore needs 100 ms of the view before it, the shortest delay that counts.
+
+## Evidence
+
+**Real processes.** `bench ownership --small --ttl 3s --outage 2s`, without a warm-up, one run each on four shared cores. The figure is the p99 of the time
+for which a silent worker's shards were unserved. It includes the phase of the worker's renewals, which varies by 1 s between runs. No run had a violation.
+
+| Fault of the primary, half a TTL later | 0.3.0 | With records |
+|---|---|---|
+| None | 2,619 ms | 3,154 ms |
+| Killed | 4,645 ms | 2,281 ms |
+| Paused for 2 s | 8,446 ms | 2,439 ms |
+| All packets dropped | 4,841 ms | 2,417 ms |
+
+**Cost.** One namespace on three nodes, with a TTL of 2 s and a renewal every 667 ms. The primary was killed 1 s after one more session was opened and
+left silent. These are single runs on the same four cores as the client, on a loaded machine. No renewed session ended.
+
+| Sessions; per request | Version | Cores of the primary; of the backups | The silent session expired after | Slowest renewal in the failover |
+|---|---|---|---|---|
+| 100,000; 20 | 0.3.0 | 0.45; 0.05 and 0.14 | 3,316 ms | 428 ms |
+| | With records | 0.41; 0.15 and 0.14 | 2,293 ms | 681 ms |
+| 10,000; 1 | 0.3.0 | 0.24; 0.13 and 0.07 | 3,173 ms | 206 ms |
+| | With records | 0.23; 0.10 and 0.11 | 2,191 ms | 271 ms |
+
+Every backup now gets every renewal, and a renewal no longer shares a round with reads. The slowest renewal suggests that the summary and the reordering of
+100,000 timers stall the new primary, on code that has not been compiled yet. That was not profiled; doing both in slices is the next step.
+
+**Simulator.** With a TTL of 2 s and six seeds, `SilentWorkerTest` saw the successor's grant less than 100 ms after the TTL, unless the fault came 50 ms before
+the deadline. Then the failover itself added 149 to 382 ms.
+
+**Removed rules.** Each of 21 mutations fails a scripted test. One survived at first, the opening that counts as a renewal, because the test's
+long gap counted as an outage. With backups that confirm notes without recording them, 6 of 200 random seeds fail, three of them on the invariant that no session ends before its deadline.
+
+## Not solved
+
+- A client without a standby connection learns of a new view only through its next late renewal, and the Python client does not move its stream of grants. If the
+  former primary is cut off from its backups but not from that client, its grant arrives up to 2.5 s after the fault.
+- A member that restarts or a reconfiguration shortly before a view change still starts the TTL again.
