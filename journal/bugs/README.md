@@ -59,6 +59,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 - [Blocked callbacks stopped all futures, and kept a lost grant](blocked-callbacks.md)
 - [A campaign never completed](campaign-never-completes.md)
+- [Callbacks of one listener overlapped across sessions](callbacks-overlap-across-sessions.md)
 - [A checked exception ended the callbacks of a listener](checked-exception-stops-callbacks.md)
 - [A close inside a shard callback abandoned the session](close-inside-callback.md)
 - [`close()` waited for ever after an error](close-waits-forever.md)
@@ -73,6 +74,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Invalid writes made valid ones time out](invalid-writes-stall-pipeline.md)
 - [One I/O stall starts over a thousand future threads](io-stall-starts-future-threads.md)
 - [Upgraded nodes helped a catalog of 0.1.0 to skip the wait for locks](outdated-client-skips-lock-wait.md)
+- [Python shard callbacks delayed the renewals until all shards were lost](python-callbacks-delay-renewals.md)
+- [Closing a Python client in a signal handler deadlocked](python-close-in-signal-handler.md)
+- [A Python router kept a stale table without an error](python-router-keeps-stale-table.md)
 - [A slow Python call moved between members for ever](python-calls-move-for-ever.md)
 - [A raw command ignored the fence of its view](raw-command-ignores-view.md)
 - [Serial callbacks overlapped although none hung](serial-callbacks-overlap.md)

@@ -13,7 +13,7 @@ A Python worker needed a JVM beside it for shard sets, and another for each fenc
 | Operations | Coroutines | Eager futures need no task, but `create_task` and `TaskGroup` refuse them. |
 | Generated code | Committed, from protoc 25. It loads on protobuf 4.21 and 7, which the tests run. | protoc 33 emits a check that refuses older runtimes. Generating at installation needs a compiler. No test compares it with the `.proto` files, because additions do not concern the client and the conformance suite covers the rest. |
 | Fork | Each check of a grant compares the pid. A hook also redirects the child's copies of the sockets to the null device. | Closing them would free descriptor numbers that the child's objects still use, and closing the transports would change the epoll set that it shares with the parent. |
-| Blocking callbacks | A pool that adds up to 16 threads per 10 ms while its queue makes little progress | A fixed pool lets a release time out before its callback starts. So did my first version, a thread per callback behind a semaphore, with 65,536 shards. |
+| Blocking callbacks | A pool that adds up to 16 threads per 10 ms while callbacks wait, and [fewer while the event loop is late](../bugs/python-callbacks-delay-renewals.md) | A fixed pool lets a release time out before its callback starts. So did my first version, a thread per callback behind a semaphore, with 65,536 shards. |
 | Grants | Delivered 64 per iteration of the loop | All at once: a worker with 65,536 shards missed its renewals and lost them all, at 800 MB. |
 
 ## Measurements

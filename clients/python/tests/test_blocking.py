@@ -1,5 +1,6 @@
 import inspect
 import signal
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -116,6 +117,34 @@ def test_close_ends_the_calls_of_other_threads_and_the_client_thread(client, nam
         with pytest.raises(viewstamp.UnavailableError, match="closed"):
             reader.result(TIMEOUT_SECONDS)
     wait_until(lambda: not client._runner._thread.is_alive())
+
+
+def test_call_may_be_interrupted_at_any_line_by_another_call(namespace, name):
+    revisions = []
+
+    def run_signal_handler(frame, event, argument):
+        revisions.append(namespace.put(name, event))
+        return run_signal_handler
+
+    def get_key():
+        sys.settrace(run_signal_handler)
+        namespace.get(name)
+        sys.settrace(None)
+
+    thread = threading.Thread(target=get_key, daemon=True)
+    thread.start()
+    thread.join(TIMEOUT_SECONDS)
+    assert not thread.is_alive()
+    assert len(revisions) > 20
+
+
+@pytest.mark.parametrize("method_name", ["observe_shard_set", "observe_leader"])
+def test_observation_that_has_failed_has_no_current_value(client, namespace, name, method_name):
+    observation = getattr(namespace, method_name)(name)
+    assert observation.current == next(observation)
+    client.close()
+    with pytest.raises(viewstamp.UnavailableError, match="closed"):
+        _ = observation.current
 
 
 def test_election_that_is_named_like_a_shard_is_no_replacement(namespace, name):

@@ -7,7 +7,7 @@ import pytest
 from support import TIMEOUT_SECONDS
 
 PRELUDE = """
-import asyncio, os, sys, threading, viewstamp
+import asyncio, contextlib, os, sys, threading, viewstamp
 endpoints, name = sys.argv[1:]
 acquired = threading.Event()
 
@@ -31,7 +31,10 @@ with viewstamp.connect(endpoints, timeout=60) as client:
     with namespace.open_session(60) as session, session.campaign(name) as leadership:
         with session.join_shard_set(name, 1, "w", Listener()) as shards:
             acquired.wait()
+            routes = namespace.observe_shard_set(name)
             if os.fork() == 0:
+                with contextlib.suppress(viewstamp.UnavailableError):
+                    sys.exit(f"the child routes with {routes.current}")
                 check_child(session, leadership, shards)
                 assert leadership.wait_until_lost() is not None
                 try:

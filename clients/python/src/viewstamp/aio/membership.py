@@ -6,7 +6,8 @@ from itertools import islice
 from typing import Self
 
 from viewstamp import _proto as proto
-from viewstamp.aio._holders import ShardHolder, ShardRegistry, run_callback
+from viewstamp.aio._executor import run_callback
+from viewstamp.aio._holders import ShardHolder, ShardRegistry, Worker
 from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
 from viewstamp.aio._process import ProcessRecord
 from viewstamp.aio.leadership import Leadership
@@ -35,8 +36,7 @@ class ShardMembership:
             raise InvalidArgumentError(f"listener={listener!r} is not a ShardListener")
         self._lease = lease
         self._request = request
-        self._listener = listener
-        self._options = options
+        self._worker = Worker(request.value, listener, options)
         self._registry = registry
         self._timeout = timeout
         self._predecessor = predecessor
@@ -147,7 +147,9 @@ class ShardMembership:
         del lease.loss_listeners[self._on_loss]
         lease.recovery_listeners.discard(self._schedule_delivery)
         if self._is_replaced:
-            await run_callback("on_replaced", self._listener.on_replaced)
+            await run_callback(
+                self._registry.executor, "on_replaced", self._worker.listener.on_replaced
+            )
 
     async def _join_set(self) -> None:
         self._lease.check_open()
@@ -253,14 +255,9 @@ class ShardMembership:
         )
 
     def _start_holder(self, shard: int, token: FencingToken) -> None:
-        holders = self._registry.holders
-        key = (self._lease.channel.namespace, token.election, self._request.value)
         ownership = Leadership(self._lease, token, self._timeout)
-        holder = ShardHolder(
-            self._lease, shard, ownership, self._listener, self._options, holders.get(key)
-        )
-        self._holders[shard] = holders[key] = holder
-        holder.finished.add_done_callback(lambda _: holders.get(key) is holder and holders.pop(key))
+        holder = self._registry.start_holder(self._lease, shard, ownership, self._worker)
+        self._holders[shard] = holder
         ownership.on_lost(partial(self._on_ownership_lost, holder))
 
     def _on_ownership_lost(self, holder: ShardHolder, reason: LossReason) -> None:

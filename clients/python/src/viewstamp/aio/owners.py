@@ -16,11 +16,16 @@ class ShardSetObservation(Subscription[ShardOwners]):
     def __init__(self, channel: Channel, request: proto.Request) -> None:
         request.observe_shard_set.accept_packed_owners = True
         super().__init__(channel, request)
-        self.current = ShardOwners(0, 0, frozenset(), {})
-        """The latest table. It may lag, so the receiver of a request must check `is_owner`."""
+        self._table = ShardOwners(0, 0, frozenset(), {})
         self._owners: dict[int, ShardOwner] = {}
         # The entries of the current batch; None for a shard that has no owner.
         self._updated_owners: dict[int, ShardOwner | None] = {}
+
+    @property
+    def current(self) -> ShardOwners:
+        """The latest table, which may lag. Raises the error that has ended the stream."""
+        self._check_running()
+        return self._table
 
     def _handle_response(self, response: proto.Response, is_first: bool) -> None:
         update = response.observe_shard_set
@@ -46,11 +51,11 @@ class ShardSetObservation(Subscription[ShardOwners]):
             else:
                 self._owners[shard] = owner
         self._updated_owners = {}
-        if changed_shards or shard_count != self.current.shard_count or not self._is_open:
+        if changed_shards or shard_count != self._table.shard_count or not self._is_open:
             if self._items:
-                changed_shards |= self.current.changed_shards
-            self.current = ShardOwners(revision, shard_count, changed_shards, self._owners.copy())
-            self._items = deque([self.current])
+                changed_shards |= self._table.changed_shards
+            self._table = ShardOwners(revision, shard_count, changed_shards, self._owners.copy())
+            self._items = deque([self._table])
             self._notify_reader()
 
 

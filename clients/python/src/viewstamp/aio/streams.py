@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import copy
 from collections import deque
 from typing import Generic, Self, TypeVar
 
@@ -9,6 +10,7 @@ from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.calls import StreamCall
 from viewstamp._core.channel import Channel
+from viewstamp._core.nodes import check_process
 from viewstamp.errors import ViewstampError
 from viewstamp.grants import Leader, decode_leader
 from viewstamp.keys import WatchEvent, decode_entry
@@ -74,6 +76,13 @@ class Subscription(abc.ABC, Generic[T]):
         self._changed.clear()
         await self._changed.wait()
 
+    def _check_running(self) -> None:
+        """Raises an error if the stream can get no further update. Callable from any thread."""
+        check_process(self._channel.pool.pid)
+        if self._error is not None:
+            # Each raise of one instance would lengthen its traceback.
+            raise copy.copy(self._error)
+
     def _take_item(self) -> T:
         return self._items.popleft()
 
@@ -133,13 +142,18 @@ class Watch(Subscription[WatchEvent]):
 class LeaderObservation(Subscription[Leader | None]):
     """Yields the leader, or None, and then each change. A slow reader gets only the latest."""
 
-    current: Leader | None = None
-    """The latest leader. It may lag, as during a partition."""
+    _leader: Leader | None = None
+
+    @property
+    def current(self) -> Leader | None:
+        """The latest leader, which may lag. Raises the error that has ended the stream."""
+        self._check_running()
+        return self._leader
 
     def _handle_response(self, response: proto.Response, is_first: bool) -> None:
         leader = decode_leader(response.leader)
-        if not self._is_open or leader != self.current:
-            self.current = leader
+        if not self._is_open or leader != self._leader:
+            self._leader = leader
             self._items = deque([leader])
             self._notify_reader()
 

@@ -7,26 +7,33 @@ import queue
 import threading
 from collections.abc import Callable
 
+from viewstamp.aio._executor import Callback
+
 _CHECK_INTERVAL_SECONDS = 0.01
 _MAX_NEW_THREADS_PER_CHECK = 16
 _IDLE_TIMEOUT_SECONDS = 10
 
+# The delay of a timer on an event loop that does not wait for the interpreter lock.
+_NORMAL_DELAY_SECONDS = 0.002
+
 
 class CallbackPool:
-    """Adds threads while callbacks block, so that one that hangs delays no other for long.
+    """Adds threads while callbacks wait, so that one that blocks delays no other for long.
 
-    A fixed pool would let a shard's release time out before its callback has started.
+    Each thread that computes adds about 5 ms to the event loop's waits for the interpreter lock,
+    and so to each step of a renewal. The growth therefore slows with the square of that delay.
     """
 
     def __init__(self) -> None:
         self._queue: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._threads: set[threading.Thread] = set()
-        self._submitted_count = 0
-        # The callbacks that had left the queue at the last check.
-        self._started_count = 0
+        # A moving average of how late the checks run.
+        self._delay_seconds = 0.0
+        # The fraction of a thread that earlier checks have allowed.
+        self._thread_credit = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
-    async def run_callback(self, callback: Callable[[], object]) -> None:
+    async def execute_callback(self, callback: Callback) -> None:
         future: concurrent.futures.Future[None] = concurrent.futures.Future()
         future.set_running_or_notify_cancel()
         context = contextvars.copy_context()
@@ -42,7 +49,6 @@ class CallbackPool:
                 future.set_exception(error)
 
         self._queue.put(run_in_context)
-        self._submitted_count += 1
         if not self._threads:
             self._start_thread()
         self._schedule_check()
@@ -51,21 +57,21 @@ class CallbackPool:
     def _schedule_check(self) -> None:
         if self._timer is None:
             loop = asyncio.get_running_loop()
-            self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_progress)
+            due_time = loop.time() + _CHECK_INTERVAL_SECONDS
+            self._timer = loop.call_at(due_time, self._check_queue, due_time)
 
-    def _check_progress(self) -> None:
+    def _check_queue(self, due_time: float) -> None:
         self._timer = None
-        queued_count = self._queue.qsize()
-        previous_count, self._started_count = (
-            self._started_count,
-            self._submitted_count - queued_count,
-        )
-        if queued_count:
+        delay_seconds = asyncio.get_running_loop().time() - due_time
+        self._delay_seconds = (self._delay_seconds + delay_seconds) / 2
+        if queued_count := self._queue.qsize():
+            slowdown = max(1, self._delay_seconds / _NORMAL_DELAY_SECONDS) ** 2
+            allowed_count, self._thread_credit = divmod(
+                self._thread_credit + _MAX_NEW_THREADS_PER_CHECK / slowdown, 1
+            )
+            for _ in range(min(queued_count, int(allowed_count), max(1, len(self._threads)))):
+                self._start_thread()
             self._schedule_check()
-            # Further threads would not help callbacks that are short.
-            if self._started_count - previous_count <= 2 * len(self._threads):
-                for _ in range(min(queued_count, _MAX_NEW_THREADS_PER_CHECK)):
-                    self._start_thread()
 
     def _start_thread(self) -> None:
         thread = threading.Thread(target=self._run_thread, name="viewstamp-callback", daemon=True)

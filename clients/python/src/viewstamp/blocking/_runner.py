@@ -2,26 +2,30 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
+import queue
 import threading
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from viewstamp._core.nodes import check_process
-from viewstamp.blocking._callbacks import CallbackPool
 from viewstamp.errors import UnavailableError
 
 T = TypeVar("T")
 
 
 class LoopRunner:
-    """Renewals run on this thread, so they continue while the application's threads block."""
+    """Renewals run on this thread, so they continue while the application's threads block.
+
+    A caller holds no lock, because a signal handler may interrupt it and call the client itself.
+    """
 
     def __init__(self) -> None:
-        self.callbacks = CallbackPool()
         self._pid = os.getpid()
         self._loop = asyncio.new_event_loop()
-        self._lock = threading.Lock()
+        # One queue per waiting caller, which gets an item at its result or at the loop's end.
+        self._wakeups: set[queue.SimpleQueue[None]] = set()
         self._is_stopped = False
         self._stop_requested = asyncio.Event()
         self._thread = threading.Thread(target=self._run_loop, name="viewstamp", daemon=True)
@@ -44,14 +48,15 @@ class LoopRunner:
         check_process(self._pid)
         future: concurrent.futures.Future[T] = concurrent.futures.Future()
         tasks: list[asyncio.Task[None]] = []
+        wakeup: queue.SimpleQueue[None] = queue.SimpleQueue()
 
         async def run_function() -> None:
             try:
                 future.set_result(await function())
-            except asyncio.CancelledError:
-                future.set_exception(UnavailableError("the client is closed"))
             except Exception as error:
                 future.set_exception(error)
+            finally:
+                wakeup.put(None)
 
         async def abandon_call() -> None:
             if not future.done():
@@ -63,13 +68,17 @@ class LoopRunner:
                     await pending
 
         try:
-            if not self._submit(lambda: tasks.append(self._loop.create_task(run_function()))):
-                raise UnavailableError("the client is closed")
-            # Unlike `result`, this raises only if the wait itself is interrupted.
-            future.exception()
+            self._wakeups.add(wakeup)
+            if not self._is_stopped:
+                self._submit(lambda: tasks.append(self._loop.create_task(run_function())))
+                wakeup.get()
         except BaseException:
             self._submit(lambda: self._loop.create_task(abandon_call()))
             raise
+        finally:
+            self._wakeups.discard(wakeup)
+        if not future.done():
+            raise UnavailableError("the client is closed")
         return future.result()
 
     def call(self, function: Callable[[], T]) -> T:
@@ -89,18 +98,18 @@ class LoopRunner:
                 raise
 
     def stop(self) -> None:
-        """Refuses further calls, and cancels those that still wait. Callable from any thread."""
-        with self._lock:
-            if not self._is_stopped:
-                self._is_stopped = True
-                self._loop.call_soon_threadsafe(self._stop_requested.set)
+        """Refuses further calls, and cancels those that still wait. Must run on the loop."""
+        self._is_stopped = True
+        self._stop_requested.set()
 
-    def _submit(self, callback: Callable[[], object]) -> bool:
-        with self._lock:
-            if not self._is_stopped:
-                self._loop.call_soon_threadsafe(callback)
-            return not self._is_stopped
+    def _submit(self, callback: Callable[[], object]) -> None:
+        """Drops `callback` after `stop`."""
+        # The loop may be closed.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(lambda: self._is_stopped or callback())
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._stop_requested.wait())
+        for wakeup in self._wakeups.copy():
+            wakeup.put(None)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Self
 
 from viewstamp import aio
+from viewstamp.blocking._callbacks import CallbackPool
 from viewstamp.blocking._runner import LoopRunner
 from viewstamp.blocking.session import Session
 from viewstamp.blocking.streams import LeaderObservation, ShardSetObservation, Watch
@@ -96,6 +97,7 @@ class Client:
     """The blocking form of `viewstamp.aio.Client`. Share one between all threads of a process."""
 
     def __init__(self, delegate: aio.Client) -> None:
+        delegate._registry.executor = CallbackPool()
         self._runner = LoopRunner()
         self._delegate = delegate
 

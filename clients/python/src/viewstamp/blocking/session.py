@@ -1,5 +1,6 @@
 """A session of the blocking client."""
 
+import inspect
 from typing import Self
 
 from viewstamp import aio
@@ -7,7 +8,8 @@ from viewstamp.aio._lease import wait_for_event
 from viewstamp.aio.session import DEFAULT_SHARD_OPTIONS
 from viewstamp.blocking._runner import LoopRunner
 from viewstamp.blocking.leadership import Leadership
-from viewstamp.blocking.membership import ShardMembership, ThreadedListener
+from viewstamp.blocking.membership import ShardMembership
+from viewstamp.errors import InvalidArgumentError
 from viewstamp.shards import ShardListener, ShardOptions
 
 
@@ -59,10 +61,12 @@ class Session:
         listener: ShardListener,
         options: ShardOptions = DEFAULT_SHARD_OPTIONS,
     ) -> ShardMembership:
-        threaded_listener = ThreadedListener(self._runner, listener)
+        names = ("on_acquired", "on_released", "on_replaced")
+        if any(inspect.iscoroutinefunction(getattr(listener, name, None)) for name in names):
+            raise InvalidArgumentError(f"listener={listener!r} has coroutines; use viewstamp.aio")
         membership = self._runner.run(
             lambda: self._delegate.join_shard_set(
-                shard_set, shard_count, worker_name, threaded_listener, options
+                shard_set, shard_count, worker_name, listener, options
             ),
             aio.ShardMembership.leave,
         )
