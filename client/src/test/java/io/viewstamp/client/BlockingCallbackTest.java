@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Response;
@@ -252,6 +253,24 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitForEvent("replaced");
     }
 
+    @Test
+    void onReplacedWaitsForAHungSerialCallbackOfAnEarlierSession() throws InterruptedException {
+        blockCallbacks("lost 0");
+        acquireShards(SERIAL, 1);
+        grants.reject(FailureCode.SESSION_NOT_FOUND);
+        waitForEvent("lost 0");
+        session = cluster.openSession(pooledNamespace, 9000);
+        CompletableFuture<ShardMembership> joined =
+                session.joinShardSetAsync("s", 8, "worker", SERIAL.withInstanceId("pod"), this);
+        a.takeCommand(JOIN_SHARD_SET).reject(FailureCode.INSTANCE_REPLACED);
+        assertThat(joined.join().isReplaced()).isTrue();
+        Thread.sleep(200);
+        assertThat(events).doesNotContain("replaced");
+
+        unblockCallbacks();
+        waitForEvent("replaced");
+    }
+
     /** The releases are serial either by option, or because the executor has one thread. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -287,6 +306,37 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
         assertThat(events).containsExactly("acquired 0");
         loop.advanceMillis(1);
+        waitForEvent("resigned s/0");
+
+        assertThat(events).containsExactly("acquired 0", "released 0", "resigned s/0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releaseThatWasSubmittedAgainRunsOnce(boolean parallel) throws InterruptedException {
+        AtomicBoolean isExecutorBlocked = new AtomicBoolean();
+        List<Thread> delayedTasks = new ArrayList<>();
+        pooledNamespace = createClient(task -> {
+                    if (isExecutorBlocked.get()) {
+                        delayedTasks.add(new Thread(task));
+                    } else {
+                        task.run();
+                    }
+                })
+                .getNamespace(ScriptedCluster.NAMESPACE);
+        blockCallbacks("released 0");
+        acquireShards(PARALLEL.withParallelCallbacks(parallel), 1);
+        isExecutorBlocked.set(true);
+        requestReleases(0);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        isExecutorBlocked.set(false);
+        assertThat(delayedTasks).hasSize(2);
+
+        delayedTasks.get(0).start();
+        waitForEvent("released 0");
+        delayedTasks.get(1).start();
+        delayedTasks.get(1).join(60_000);
+        unblockCallbacks();
         waitForEvent("resigned s/0");
 
         assertThat(events).containsExactly("acquired 0", "released 0", "resigned s/0");

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ProcessIdentity;
+import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardMembershipInfo;
@@ -97,10 +99,40 @@ class ProcessIdentityTest extends ScriptedTest implements ShardListener {
         assertThat(second.getProcess().toBuilder().clearPredecessorId().build())
                 .isEqualTo(getRequest(first).getProcess());
         assertThat(second.getProcess().getNumber()).isOne();
+        assertThat(getRequest(first).getIncarnation()).isZero();
         assertThat(second.getIncarnation() != 0 || second.getStartedElsewhere())
                 .as("a node of 0.3.0 would not take it for a first join")
                 .isTrue();
         assertThat(second.getStartMicros()).isEqualTo(getRequest(first).getStartMicros());
+    }
+
+    @Test
+    void joinDuringTheFirstJoinHasItsIdentityAndIsNoFirstJoin() {
+        JoinShardSetRequest first = getRequest(sendJoin("s"));
+
+        JoinShardSetRequest second = getRequest(sendJoin("t"));
+
+        assertThat(second.getProcess()).isEqualTo(first.getProcess());
+        assertThat(second.getStartedElsewhere()).isTrue();
+        assertThat(second.getStartMicros()).isEqualTo(first.getStartMicros());
+    }
+
+    @Test
+    void leaveOfAReplacedMemberStartsNoNewProcess() {
+        acceptJoin(sendJoin("s"));
+        a.take(Request.BodyCase.WATCH_GRANTS)
+                .respond(Response.newBuilder()
+                        .setWatchGrants(GrantsUpdate.newBuilder()
+                                .addReplacedMemberships(
+                                        ReplacedMembership.newBuilder().setShardSet("s"))));
+        leaveSet(getValue(joined));
+        assertThat(replacementCount).isOne();
+        openSessionInOtherNamespace();
+
+        JoinShardSetRequest request = getRequest(sendJoin("new"));
+
+        assertThat(request.getProcess().getNumber()).isOne();
+        assertThat(request.getStartedElsewhere()).isTrue();
     }
 
     @Test

@@ -444,16 +444,10 @@ final class DefaultShardMembership implements ShardMembership {
         Signal.allOf(List.of(left, createStoppedSignal())).addListener(failure -> runOnReplaced());
     }
 
-    /** A serial listener must first return from the callbacks of grants that were given up. */
+    /** A serial listener must first return from the callbacks of grants that were given up, also in earlier sessions. */
     private void runOnReplaced() {
-        Signal.allOf(
-                        options.hasParallelCallbacks()
-                                ? List.of()
-                                : overdueHolders.stream()
-                                        .map(ShardHolder::getFinished)
-                                        .toList())
-                .addListener(
-                        failure -> session.getContext().createSerialExecutor().execute(listener::onReplaced));
+        Signal idle = options.hasParallelCallbacks() ? Signal.allOf(List.of()) : registry.createFinishedSignal(this);
+        idle.addListener(failure -> session.getContext().createSerialExecutor().execute(listener::onReplaced));
     }
 
     private void resignShard(FencingToken token, ShardResignReason reason, Signal released) {

@@ -132,6 +132,16 @@ public final class ShardRegistry {
                 .toList());
     }
 
+    /** Returns a signal that fires once the present grants in the serial queue of {@code membership} have run all callbacks. */
+    Signal createFinishedSignal(DefaultShardMembership membership) {
+        QueueId serialQueueId = getQueueId(membership, ALL_SHARDS);
+        return Signal.allOf(holdersByShard.values().stream()
+                .flatMap(List::stream)
+                .filter(holder -> serialQueueId.equals(getQueueId(holder.getMembership(), holder.getShard())))
+                .map(ShardHolder::getFinished)
+                .toList());
+    }
+
     /** Returns a signal that fires when a hung callback next blocks the release of any present grant. */
     public Signal createHangSignal() {
         return createHangSignal(membership -> true);

@@ -25,6 +25,7 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -124,6 +125,18 @@ class AuthorizationTest extends SecuredClusterFixture {
             readable.observeShardSet("loads", _ -> {}).close();
             assertFailure(() -> readable.getShardSetAdmin("loads").resize(4), FailureCode.PERMISSION_DENIED, "reader");
             assertFailure(() -> readable.revokeSession(session.getId()), FailureCode.PERMISSION_DENIED, "write");
+        }
+    }
+
+    @Test
+    void processNumberNeedsTheWriteRight() throws Exception {
+        Request.Builder request = Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setAllocateProcessNumber(NamespaceName.newBuilder().setNamespace("orders")));
+        try (RawConnection reader = connectAs("reader");
+                RawConnection writer = connectAs("writer")) {
+            assertThat(reader.callNode(request).getFailure().getCode()).isEqualTo(FailureCode.PERMISSION_DENIED);
+            assertThat(writer.callNode(request).getAdmin().getProcessNumber()).isPositive();
         }
     }
 
