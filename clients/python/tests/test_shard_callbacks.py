@@ -30,19 +30,25 @@ def test_release_timeout_starts_with_the_callback(namespace, name, monkeypatch):
     assert [entry.value_string for entry in namespace.list(name).entries] == ["resigned"] * 6
 
 
-def test_callbacks_that_compute_use_few_threads(namespace, name):
-    threads = []
+def test_pool_hardly_grows_while_the_event_loop_is_late():
+    async def count_started_callbacks():
+        pool, started, unblocked = _callbacks.CallbackPool(), [], threading.Event()
 
-    class Listener(RecordingListener):
-        def on_acquired(self, shard, token):
-            end_time = time.thread_time() + 0.02
-            while time.thread_time() < end_time:
-                sum(range(1000))
-            threads.append(threading.current_thread())
+        def block_thread():
+            started.append(None)
+            unblocked.wait()
 
-    namespace.open_session(60).join_shard_set(name, 200, "w", Listener())
-    wait_until(lambda: len(threads) == 200)
-    assert len(set(threads)) < 50
+        callbacks = asyncio.gather(*(pool.execute_callback(block_thread) for _ in range(100)))
+        for _ in range(20):
+            await asyncio.sleep(0)
+            # Ten threads that compute cause the same delay.
+            time.sleep(0.05)  # noqa: ASYNC251
+        started_count = len(started)
+        unblocked.set()
+        await callbacks
+        return started_count
+
+    assert asyncio.run(count_started_callbacks()) <= 3
 
 
 def test_event_loop_runs_between_callbacks_that_are_no_coroutines(endpoints, name):
