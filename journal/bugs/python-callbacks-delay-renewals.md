@@ -21,4 +21,7 @@ threads keep the pool at one thread for ever.
 
 **Cost.** While other threads compute, callbacks that block get their threads more slowly. The pool has no upper limit, so hours of uninterrupted computation would still grow it.
 
+**Open.** A leave still creates the tasks of all its shards in one iteration. With 65,536 shards and a load average above 60 on 32 cores, it took 28 s and every handoff became a loss, before and after this fix.
+16,384 shards passed in 7 to 10 s.
+
 **Tests.** `test_shard_callbacks.py`.

@@ -5,6 +5,7 @@ import threading
 import time
 from collections import Counter
 
+import pytest
 from support import TIMEOUT_SECONDS, RecordingListener, wait_until, wait_until_async
 
 import viewstamp
@@ -103,3 +104,22 @@ def test_callbacks_of_one_listener_alternate_across_worker_names(namespace, name
 
     wait_until(lambda: second.is_owner(0) and len(listener.events) == 3)
     assert listener.events == [(0, "acquired"), (0, "resigned"), (0, "acquired")]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a leave processes all shards in one iteration"
+)
+def test_leave_is_spread_over_iterations_of_the_event_loop(endpoints, name):
+    async def count_new_tasks():
+        async with aio.connect(endpoints, timeout=60) as client:
+            session = await client.get_namespace("default").open_session(60)
+            shards = await session.join_shard_set(name, 1000, "w", RecordingListener())
+            await wait_until_async(lambda: len(shards.get_owned_shards()) == 1000)
+            earlier_tasks = asyncio.all_tasks()
+            leave = asyncio.create_task(shards.leave())
+            await asyncio.sleep(0)
+            new_task_count = len(asyncio.all_tasks() - earlier_tasks)
+            await leave
+            return new_task_count
+
+    assert asyncio.run(count_new_tasks()) < 500
