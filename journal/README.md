@@ -102,6 +102,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [Capacity](experiments/capacity.md)
 - Experiment: [Changes before the first release](experiments/changes-before-first-release.md)
 - Experiment: [What the fixes of 0.3.0 cost](experiments/cost-of-fixes.md)
+- Experiment: [What the root-cause designs of 0.4.0 cost](experiments/cost-of-root-cause-designs.md)
 - Experiment: [Figures of earlier builds](experiments/earlier-figures.md)
 - Experiment: [The forlane workload on one machine](experiments/forlane.md)
 - Experiment: [epoll against io_uring](experiments/io-uring.md)
