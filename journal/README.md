@@ -16,6 +16,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Shard balancing](decisions/shard-balancing.md)
 - [Shard callbacks: one queue and one deadline](decisions/shard-callbacks.md)
 - [Where the time of a handoff goes](decisions/shard-handoff.md)
+- [A planner whose decisions are logged](decisions/shard-planner.md)
 - Experiment: [Shard ownership in 0.3.0 and in Apache Helix](experiments/ownership-baseline.md)
 
 ## Supervised commands
@@ -54,11 +55,13 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Clean shutdown](decisions/clean-shutdown.md)
 - [How a read is confirmed](decisions/read-rounds.md)
 - [Faults during a reconfiguration can give the faulty nodes a majority](decisions/reconfiguration-to-faulty-majority.md)
+- [Deadlines that survive a view change](decisions/renewal-records.md)
 - [The encoding of replication messages](decisions/replication-encoding.md)
 - [Replication: what the papers say, and where we depart from them](decisions/replication-protocol.md)
 - [Which nodes confirm a restarted member](decisions/restart-confirmation.md)
 - [The write-ahead log](decisions/write-ahead-log.md)
 - Experiment: [Faults of the data directory](experiments/data-directory-faults.md)
+- Experiment: [Ordinary operations on data directories](experiments/disk-operations.md)
 - Experiment: [Failover under full load](experiments/failover.md)
 - Experiment: [Failures inside a node](experiments/node-failures.md)
 - Experiment: [Power loss on separate machines](experiments/power-loss.md)

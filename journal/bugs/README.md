@@ -16,6 +16,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [After a failed join, a predecessor displaced its successor](failed-join-makes-next-join-first.md)
 - [`isHandoff()` was true after the shard had moved](handoff-reported-after-move.md)
 - [One join replaced a set whose sessions had expired](join-replaces-shard-set.md)
+- [Every new node warned that it had the wrong seeds](join-warns-about-seeds.md)
 - [Empty nodes joined a cluster that was not among their seeds](new-cluster-joins-old-one.md)
 - [Only 32 equally loaded workers are compared](only-32-workers-are-compared.md)
 - [A pause of `shards join` moved a shard that its command still ran](pause-at-release.md)
@@ -58,8 +59,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Clients
 
 - [Blocked callbacks stopped all futures, and kept a lost grant](blocked-callbacks.md)
-- [A campaign never completed](campaign-never-completes.md)
 - [Callbacks of one listener overlapped across sessions](callbacks-overlap-across-sessions.md)
+- [A campaign never completed](campaign-never-completes.md)
 - [A checked exception ended the callbacks of a listener](checked-exception-stops-callbacks.md)
 - [A close inside a shard callback abandoned the session](close-inside-callback.md)
 - [`close()` waited for ever after an error](close-waits-forever.md)
@@ -75,9 +76,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [One I/O stall starts over a thousand future threads](io-stall-starts-future-threads.md)
 - [Upgraded nodes helped a catalog of 0.1.0 to skip the wait for locks](outdated-client-skips-lock-wait.md)
 - [Python shard callbacks delayed the renewals until all shards were lost](python-callbacks-delay-renewals.md)
+- [A slow Python call moved between members for ever](python-calls-move-for-ever.md)
 - [Closing a Python client in a signal handler deadlocked](python-close-in-signal-handler.md)
 - [A Python router kept a stale table without an error](python-router-keeps-stale-table.md)
-- [A slow Python call moved between members for ever](python-calls-move-for-ever.md)
 - [A raw command ignored the fence of its view](raw-command-ignores-view.md)
 - [Serial callbacks overlapped although none hung](serial-callbacks-overlap.md)
 - [`shutdownNow` no longer ended a callback executor](shutdown-leaves-watch-listener-blocked.md)
@@ -91,6 +92,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Watches, lock waiters and ranges that make progress end as compacted](current-watches-end-as-compacted.md)
 - [The resumption of a long entry can be dropped](dropped-apply-resumption.md)
 - [A dead session outlasted the limit of its postponement](expiry-exceeds-bound.md)
+- [A large JSON range with a limit never returns a page](json-range-never-pages.md)
 - [Late renewals kept a grant that nobody used](late-renewals-discarded.md)
 - [The cost estimate of queue reads stalls the event loop](queue-estimate-stalls-loop.md)
 - [A small namespace needs minutes to restart](replay-of-long-entries.md)
@@ -116,7 +118,10 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [An etcd Proclaim fails during an acquisition delay](etcd-proclaim-refused-during-release.md)
 - [etcd transactions with a range deletion fail each other and block other writers](etcd-range-transactions-starve.md)
 - [etcd transactions that delete different keys of one lease fence each other](etcd-shared-lease-conflicts.md)
+- [A late deletion removes a lock with a short lease id below feature level 3](etcd-short-lease-below-level-three.md)
+- [Clients that stall in their headers exhaust a node's memory](etcd-stalled-headers-exhaust-memory.md)
 - [A release that is delayed after its PING gives an etcd lock a second holder](etcd-stuck-release.md)
+- [A failed Lock call removes the key that a client's recipe has adopted](etcd-withdrawal-after-adoption.md)
 - [One put of an etcd client applies twice](etcd-write-applies-twice.md)
 - [Failed etcd Lock calls leave keys that block the lock](failed-lock-calls-leave-keys.md)
 - [The guard of a release makes a large transaction too large](guard-exceeds-request-limit.md)
@@ -162,6 +167,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Recovery under full load exceeds 5 s (open)](slow-recovery-under-load.md)
 - [Syncs of over 2 s on a majority changed views without end](slow-syncs-change-views.md)
 - [Starts that neither ended nor failed](start-never-ends.md)
+- [One start without the volumes made every group need a forced recovery](start-without-volumes.md)
 - [View changes and group recoveries livelocked on slow links and disks](timeouts-discard-progress.md)
 - [A member with an old disk confirmed another member's obsolete incarnation](unverified-disk-confirms-incarnation.md)
 - [A burst of getUsage calls changes the view of a namespace with many shard sets](usage-reads-change-view.md)
@@ -184,8 +190,6 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Deletion, restore and forced recovery
 
-- [A removed node of 0.3.0 dropped a stated lock wait](removed-node-drops-lock-wait.md)
-- [`restore --all --lock-wait` failed half way](restore-all-fails-half-way.md)
 - [`backup --all` succeeded without a namespace](backup-omits-namespace.md)
 - [A forced recovery of the catalog ended the wait of a deletion](catalog-recovery-ends-deletion-wait.md)
 - [The history of a deletion blocks the puts of all namespaces](deleted-keys-block-puts.md)
@@ -224,11 +228,13 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A recovered catalog shortened a grant delay to 5 minutes](recovered-catalog-shortens-grant-delay.md)
 - [A recovered group at feature level 1 granted locks during its grant delay](recovered-group-stays-at-level-one.md)
 - [Removed members served a replaced group without any partition](removed-members-serve-replaced-group.md)
+- [A removed node of 0.3.0 dropped a stated lock wait](removed-node-drops-lock-wait.md)
 - [A replaced catalog authorized `node remove`, and a replaced group then served](replaced-catalog-authorizes-removal.md)
 - [A majority that restarted behind a partition served its replaced group](replaced-majority-serves.md)
 - [Replaced members were not contacted once their names had other addresses](replaced-members-with-reused-names.md)
 - [Complete groups never served after a restart, once half of the nodes had been replaced](restart-waits-for-replaced-nodes.md)
 - [A lock in a survivor's uncommitted entries got a second holder](restarted-survivor-forgets-lock.md)
+- [`restore --all --lock-wait` failed half way](restore-all-fails-half-way.md)
 - [A restore did not wait for the locks of a lost group](restore-forgets-unsealed-source.md)
 - [`restore --all` did not fit on the nodes that had held its backup](restore-order-leaves-no-room.md)
 - [A deletion and restore blocked locks, although an earlier restore's wait had ended](restore-repeats-elapsed-lock-delay.md)
@@ -292,6 +298,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Speed
 
 - [Files were not read as people type them](configuration-as-typed.md)
+- [A start at the path before a move marked the moved directory as old](old-copy-at-another-path.md)
+- [A slow reader of a JSON response is closed as stalled](slow-json-reader-counts-as-stalled.md)
 
 ## Security
 

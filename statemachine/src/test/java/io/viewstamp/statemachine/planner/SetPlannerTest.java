@@ -89,6 +89,9 @@ class SetPlannerTest {
     /** Allocated bytes measure the work independently of the machine's load. */
     @Test
     void failureInTheLargestSetCostsAsLittleAsInASmallOne() {
+        // The first run in a JVM also allocates for loading classes and linking lambdas.
+        measureFailureBytes(2048, 512);
+
         assertThat(measureFailureBytes(Limits.MAX_SHARD_COUNT, 16_384)).isLessThan(3 * measureFailureBytes(2048, 512));
     }
 
