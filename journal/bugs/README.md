@@ -322,6 +322,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Tests and tools
 
+- [A test of a hung callback failed about once in ten runs](close-test-stops-in-retry-delay.md)
 - [`DevTest` used an unreserved port](dev-test-uses-unreserved-port.md)
 - [The JUnit extension failed a test that ended interrupted](junit-fails-interrupted-test.md)
 - [Netty reported a leaked buffer during the tests](leaked-buffers-in-tests.md)

@@ -73,3 +73,8 @@ None of these needs another entry type, condition or scheduling rule. Only the f
 | Loads | Nothing | A method beside `updateWorker`, called for each renewal. `PlannedWorker.getLoad` becomes the sum of smoothed loads, and a balancer with thresholds runs in place of `CountBalancer.tryImprove`. A new primary has no reports, and must then not balance a set that had them: that needs one replicated flag per set. |
 | Zones and versions | Two strings of the join, in `WorkerView` | Zones filter the receivers of standbys. Versions extend `JoinWindow`. |
 | A limit on moves in flight | A setting in `SetView` | Count the views with a release request or a preparation, in `updateShard`. |
+
+## Open: the cost of a view change
+
+A new primary builds its planner in one step. In process, on a busy machine, a view change took 254-276 ms of CPU for 65,536 shards and 20,000 workers, against 20-33 ms at
+feature level 3, and 13-18 ms with 100 workers. That can cause a further view change. `SetFollower.restoreSet` and `WorkerOrder.updateRanks` each handle all workers at once, and need bounded steps.

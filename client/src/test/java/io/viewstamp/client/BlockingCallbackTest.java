@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
@@ -225,6 +226,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         queueBehindBlockedRelease(SERIAL);
         CompletableFuture<Void> sessionClosed = session.closeAsync();
         CompletableFuture<Void> clientClosed = pooledClient.closeAsync();
+        // Unanswered, this write would end in a random retry delay, in which the stopped clock holds the resignation.
+        a.takeCommand(Command.BodyCase.START_LEAVING_SHARD_SET).respondWithRevision(11);
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
         waitUntil(() -> sessionClosed.isDone() && clientClosed.isDone() && events.contains("resigned s/0"));
         assertThatThrownBy(sessionClosed::join).hasCauseInstanceOf(OutcomeUnknownException.class);
