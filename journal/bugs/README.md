@@ -166,6 +166,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Views change without a fault](short-pauses-change-views.md)
 - [Recovery under full load exceeds 5 s (open)](slow-recovery-under-load.md)
 - [Syncs of over 2 s on a majority changed views without end](slow-syncs-change-views.md)
+- [A namespace with one member answered no renewal](sole-member-answers-no-renewal.md)
 - [Starts that neither ended nor failed](start-never-ends.md)
 - [One start without the volumes made every group need a forced recovery](start-without-volumes.md)
 - [View changes and group recoveries livelocked on slow links and disks](timeouts-discard-progress.md)

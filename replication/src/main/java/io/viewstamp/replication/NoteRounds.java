@@ -64,6 +64,8 @@ final class NoteRounds {
             sentRounds.put(round.number, round);
             sendRound(round);
         }
+        // A primary without backups is a quorum by itself.
+        runConfirmedActions();
     }
 
     /** Repeats the unconfirmed rounds if the oldest has not changed for a retry interval. */
@@ -88,6 +90,10 @@ final class NoteRounds {
             return;
         }
         round.confirmingBackups.add(backup);
+        runConfirmedActions();
+    }
+
+    private void runConfirmedActions() {
         while (!sentRounds.isEmpty() && isConfirmed(sentRounds.firstEntry().getValue())) {
             retryTimer.reset();
             sentRounds.pollFirstEntry().getValue().actions.forEach(Runnable::run);

@@ -31,6 +31,15 @@ class NoteTest {
     }
 
     @Test
+    void soleMemberConfirmsItsOwnNote() {
+        TestGroup single = new TestGroup(1, "A");
+        single.getNode("A").replica.confirmNote(new byte[1], () -> confirmedNotes.add("note"));
+        single.runUntilIdle();
+
+        assertThat(confirmedNotes).containsExactly("note");
+    }
+
+    @Test
     void laterRoundDoesNotConfirmALostOne() {
         group.dropRule = packet -> packet.is(RecordNotes.class);
         confirmNote("lost");
