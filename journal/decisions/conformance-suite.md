@@ -49,3 +49,8 @@ Ten runs, five per language, then passed while either all processes or only the 
 - About 40 s per language on 4 cores, most of it spent waiting for TTLs.
 - The fault proxy recognizes a peer by its `Hello`, which TLS hides. So the cut-off node receives nothing, but can still send.
 - Only the asyncio form of the Python client has an adapter. Threads cannot start pipelined writes in a defined order.
+
+## A false alarm of the paged list
+
+`large-responses` failed once for Python, with the last key missing. The case deleted that key while its proxy held the first page. A client that then repeats the late request may get a first page from
+after the deletion, which is a right answer. That cause is inferred from the code, as the run kept no trace. The case now deletes the key during the second page, when the client has chosen its revision.

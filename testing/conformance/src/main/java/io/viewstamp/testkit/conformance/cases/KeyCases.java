@@ -120,7 +120,9 @@ final class KeyCases {
         client.getProxy().setInterceptor(new Interceptor() {
             @Override
             public void onResponse(ProxiedConnection connection, Request request, Response response) {
-                if (response.getRange().getMore()) {
+                // A client may repeat its request for the first page, and rightly use a response from after a deletion.
+                boolean isFirstPage = request.getRange().getKey().toStringUtf8().equals("large/");
+                if (response.getRange().getMore() && !isFirstPage) {
                     reference.delete(keys.getLast());
                 }
                 connection.sendToClient(response);
