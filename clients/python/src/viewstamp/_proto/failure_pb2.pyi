@@ -11,6 +11,7 @@ class FailureReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     FAILURE_REASON_UNSPECIFIED: _ClassVar[FailureReason]
     REQUEST_TOO_LARGE: _ClassVar[FailureReason]
     DUPLICATE_KEY: _ClassVar[FailureReason]
+    BUDGET_EXHAUSTED: _ClassVar[FailureReason]
 
 class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -42,6 +43,7 @@ class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
 FAILURE_REASON_UNSPECIFIED: FailureReason
 REQUEST_TOO_LARGE: FailureReason
 DUPLICATE_KEY: FailureReason
+BUDGET_EXHAUSTED: FailureReason
 FAILURE_CODE_UNSPECIFIED: FailureCode
 NOT_PRIMARY: FailureCode
 OUTCOME_UNKNOWN: FailureCode

@@ -79,7 +79,7 @@ class SetQuotaRequest(_message.Message):
     def __init__(self, quota_bytes: _Optional[int] = ...) -> None: ...
 
 class NamespaceInfo(_message.Message):
-    __slots__ = ("lifecycle", "revision", "compact_revision", "key_count", "stored_bytes", "quota_bytes", "session_count", "longest_grant_ttl_millis", "shard_sets", "shard_totals", "feature_level", "settings_version", "longest_ttl_millis", "lock_wait", "longest_key_ttl_millis", "longest_election_ttl_millis", "group_id")
+    __slots__ = ("lifecycle", "revision", "compact_revision", "key_count", "stored_bytes", "quota_bytes", "session_count", "longest_grant_ttl_millis", "shard_sets", "shard_totals", "shard_statistics", "feature_level", "settings_version", "longest_ttl_millis", "lock_wait", "longest_key_ttl_millis", "longest_election_ttl_millis", "group_id")
     class Lifecycle(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         CREATED: _ClassVar[NamespaceInfo.Lifecycle]
@@ -98,6 +98,7 @@ class NamespaceInfo(_message.Message):
     LONGEST_GRANT_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SHARD_SETS_FIELD_NUMBER: _ClassVar[int]
     SHARD_TOTALS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_STATISTICS_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
     SETTINGS_VERSION_FIELD_NUMBER: _ClassVar[int]
     LONGEST_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
@@ -115,6 +116,7 @@ class NamespaceInfo(_message.Message):
     longest_grant_ttl_millis: int
     shard_sets: _containers.RepeatedScalarFieldContainer[str]
     shard_totals: _shards_pb2.ShardSetSummary
+    shard_statistics: _shards_pb2.ShardStatistics
     feature_level: int
     settings_version: int
     longest_ttl_millis: int
@@ -122,4 +124,4 @@ class NamespaceInfo(_message.Message):
     longest_key_ttl_millis: int
     longest_election_ttl_millis: int
     group_id: int
-    def __init__(self, lifecycle: _Optional[_Union[NamespaceInfo.Lifecycle, str]] = ..., revision: _Optional[int] = ..., compact_revision: _Optional[int] = ..., key_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., session_count: _Optional[int] = ..., longest_grant_ttl_millis: _Optional[int] = ..., shard_sets: _Optional[_Iterable[str]] = ..., shard_totals: _Optional[_Union[_shards_pb2.ShardSetSummary, _Mapping]] = ..., feature_level: _Optional[int] = ..., settings_version: _Optional[int] = ..., longest_ttl_millis: _Optional[int] = ..., lock_wait: _Optional[_Union[LockWaitInfo, _Mapping]] = ..., longest_key_ttl_millis: _Optional[int] = ..., longest_election_ttl_millis: _Optional[int] = ..., group_id: _Optional[int] = ...) -> None: ...
+    def __init__(self, lifecycle: _Optional[_Union[NamespaceInfo.Lifecycle, str]] = ..., revision: _Optional[int] = ..., compact_revision: _Optional[int] = ..., key_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., session_count: _Optional[int] = ..., longest_grant_ttl_millis: _Optional[int] = ..., shard_sets: _Optional[_Iterable[str]] = ..., shard_totals: _Optional[_Union[_shards_pb2.ShardSetSummary, _Mapping]] = ..., shard_statistics: _Optional[_Union[_shards_pb2.ShardStatistics, _Mapping]] = ..., feature_level: _Optional[int] = ..., settings_version: _Optional[int] = ..., longest_ttl_millis: _Optional[int] = ..., lock_wait: _Optional[_Union[LockWaitInfo, _Mapping]] = ..., longest_key_ttl_millis: _Optional[int] = ..., longest_election_ttl_millis: _Optional[int] = ..., group_id: _Optional[int] = ...) -> None: ...

@@ -22,20 +22,36 @@ class SessionRef(_message.Message):
     def __init__(self, session_id: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class RenewSessionsRequest(_message.Message):
-    __slots__ = ("sessions", "delay_millis")
+    __slots__ = ("sessions", "delay_millis", "shard_loads")
     SESSIONS_FIELD_NUMBER: _ClassVar[int]
     DELAY_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_LOADS_FIELD_NUMBER: _ClassVar[int]
     sessions: _containers.RepeatedCompositeFieldContainer[SessionRef]
     delay_millis: int
-    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionRef, _Mapping]]] = ..., delay_millis: _Optional[int] = ...) -> None: ...
+    shard_loads: _containers.RepeatedCompositeFieldContainer[ShardLoadReport]
+    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionRef, _Mapping]]] = ..., delay_millis: _Optional[int] = ..., shard_loads: _Optional[_Iterable[_Union[ShardLoadReport, _Mapping]]] = ...) -> None: ...
+
+class ShardLoadReport(_message.Message):
+    __slots__ = ("session_id", "shard_set", "shards", "loads")
+    SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    LOADS_FIELD_NUMBER: _ClassVar[int]
+    session_id: int
+    shard_set: str
+    shards: _containers.RepeatedScalarFieldContainer[int]
+    loads: _containers.RepeatedScalarFieldContainer[float]
+    def __init__(self, session_id: _Optional[int] = ..., shard_set: _Optional[str] = ..., shards: _Optional[_Iterable[int]] = ..., loads: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class RenewSessionsResponse(_message.Message):
-    __slots__ = ("ttl_millis", "revision")
+    __slots__ = ("ttl_millis", "revision", "load_error")
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
+    LOAD_ERROR_FIELD_NUMBER: _ClassVar[int]
     ttl_millis: _containers.RepeatedScalarFieldContainer[int]
     revision: int
-    def __init__(self, ttl_millis: _Optional[_Iterable[int]] = ..., revision: _Optional[int] = ...) -> None: ...
+    load_error: str
+    def __init__(self, ttl_millis: _Optional[_Iterable[int]] = ..., revision: _Optional[int] = ..., load_error: _Optional[str] = ...) -> None: ...
 
 class GetSessionRequest(_message.Message):
     __slots__ = ("session_id", "with_keys")

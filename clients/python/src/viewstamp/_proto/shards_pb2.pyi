@@ -34,7 +34,7 @@ SHARD_RESIGN_REASON_RELEASE_TIMED_OUT: ShardResignReason
 SHARD_RESIGN_REASON_DECLINED: ShardResignReason
 
 class JoinShardSetRequest(_message.Message):
-    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process")
+    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process", "hashes_keys")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -49,6 +49,7 @@ class JoinShardSetRequest(_message.Message):
     START_MICROS_FIELD_NUMBER: _ClassVar[int]
     STARTED_ELSEWHERE_FIELD_NUMBER: _ClassVar[int]
     PROCESS_FIELD_NUMBER: _ClassVar[int]
+    HASHES_KEYS_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
     shard_count: int
     session: _sessions_pb2.SessionRef
@@ -63,7 +64,8 @@ class JoinShardSetRequest(_message.Message):
     start_micros: int
     started_elsewhere: bool
     process: ProcessIdentity
-    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ...) -> None: ...
+    hashes_keys: bool
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ..., hashes_keys: bool = ...) -> None: ...
 
 class ProcessIdentity(_message.Message):
     __slots__ = ("id", "number", "start_generation", "predecessor_id")
@@ -90,12 +92,14 @@ class ShardMembershipInfo(_message.Message):
     def __init__(self, member_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., start_micros: _Optional[int] = ..., predecessor_id: _Optional[int] = ...) -> None: ...
 
 class LeaveShardSetRequest(_message.Message):
-    __slots__ = ("shard_set", "session")
+    __slots__ = ("shard_set", "session", "failed")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
+    FAILED_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
     session: _sessions_pb2.SessionRef
-    def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ...) -> None: ...
+    failed: bool
+    def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., failed: bool = ...) -> None: ...
 
 class ClearStuckMemberRequest(_message.Message):
     __slots__ = ("shard_set", "session")
@@ -133,15 +137,17 @@ class ManageShardSetRequest(_message.Message):
     def __init__(self, shard_set: _Optional[str] = ..., resize: _Optional[int] = ..., move: _Optional[_Union[ManageShardSetRequest.Move, _Mapping]] = ..., unpin: _Optional[int] = ..., drain: _Optional[str] = ..., resume: _Optional[str] = ..., evict: _Optional[str] = ...) -> None: ...
 
 class GetShardSetRequest(_message.Message):
-    __slots__ = ("shard_set",)
+    __slots__ = ("shard_set", "with_statistics")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    WITH_STATISTICS_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
-    def __init__(self, shard_set: _Optional[str] = ...) -> None: ...
+    with_statistics: bool
+    def __init__(self, shard_set: _Optional[str] = ..., with_statistics: bool = ...) -> None: ...
 
 class ShardSetInfo(_message.Message):
-    __slots__ = ("revision", "members", "shards", "shard_count", "absent_workers")
+    __slots__ = ("revision", "members", "shards", "shard_count", "absent_workers", "statistics", "hashes_keys")
     class Member(_message.Message):
-        __slots__ = ("session_id", "value", "instance_id", "state", "weight", "max_shards", "rejoin_timeout_millis", "owned_shard_count", "assigned_shard_count", "failure_count", "accepted_shard_count", "drained")
+        __slots__ = ("session_id", "value", "instance_id", "state", "weight", "max_shards", "rejoin_timeout_millis", "owned_shard_count", "assigned_shard_count", "failure_count", "accepted_shard_count", "drained", "load")
         class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
             __slots__ = ()
             ACTIVE: _ClassVar[ShardSetInfo.Member.State]
@@ -170,6 +176,7 @@ class ShardSetInfo(_message.Message):
         FAILURE_COUNT_FIELD_NUMBER: _ClassVar[int]
         ACCEPTED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
         DRAINED_FIELD_NUMBER: _ClassVar[int]
+        LOAD_FIELD_NUMBER: _ClassVar[int]
         session_id: int
         value: bytes
         instance_id: str
@@ -182,9 +189,10 @@ class ShardSetInfo(_message.Message):
         failure_count: int
         accepted_shard_count: int
         drained: bool
-        def __init__(self, session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., state: _Optional[_Union[ShardSetInfo.Member.State, str]] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., owned_shard_count: _Optional[int] = ..., assigned_shard_count: _Optional[int] = ..., failure_count: _Optional[int] = ..., accepted_shard_count: _Optional[int] = ..., drained: bool = ...) -> None: ...
+        load: float
+        def __init__(self, session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., state: _Optional[_Union[ShardSetInfo.Member.State, str]] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., owned_shard_count: _Optional[int] = ..., assigned_shard_count: _Optional[int] = ..., failure_count: _Optional[int] = ..., accepted_shard_count: _Optional[int] = ..., drained: bool = ..., load: _Optional[float] = ...) -> None: ...
     class Shard(_message.Message):
-        __slots__ = ("session_id", "token", "release_requested", "state", "assigned_worker_index", "pinned_worker_index")
+        __slots__ = ("session_id", "token", "release_requested", "state", "assigned_worker_index", "pinned_worker_index", "load", "oversized", "unserved_millis")
         class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
             __slots__ = ()
             UNSPECIFIED: _ClassVar[ShardSetInfo.Shard.State]
@@ -207,24 +215,48 @@ class ShardSetInfo(_message.Message):
         STATE_FIELD_NUMBER: _ClassVar[int]
         ASSIGNED_WORKER_INDEX_FIELD_NUMBER: _ClassVar[int]
         PINNED_WORKER_INDEX_FIELD_NUMBER: _ClassVar[int]
+        LOAD_FIELD_NUMBER: _ClassVar[int]
+        OVERSIZED_FIELD_NUMBER: _ClassVar[int]
+        UNSERVED_MILLIS_FIELD_NUMBER: _ClassVar[int]
         session_id: int
         token: int
         release_requested: bool
         state: ShardSetInfo.Shard.State
         assigned_worker_index: int
         pinned_worker_index: int
-        def __init__(self, session_id: _Optional[int] = ..., token: _Optional[int] = ..., release_requested: bool = ..., state: _Optional[_Union[ShardSetInfo.Shard.State, str]] = ..., assigned_worker_index: _Optional[int] = ..., pinned_worker_index: _Optional[int] = ...) -> None: ...
+        load: float
+        oversized: bool
+        unserved_millis: int
+        def __init__(self, session_id: _Optional[int] = ..., token: _Optional[int] = ..., release_requested: bool = ..., state: _Optional[_Union[ShardSetInfo.Shard.State, str]] = ..., assigned_worker_index: _Optional[int] = ..., pinned_worker_index: _Optional[int] = ..., load: _Optional[float] = ..., oversized: bool = ..., unserved_millis: _Optional[int] = ...) -> None: ...
     REVISION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     ABSENT_WORKERS_FIELD_NUMBER: _ClassVar[int]
+    STATISTICS_FIELD_NUMBER: _ClassVar[int]
+    HASHES_KEYS_FIELD_NUMBER: _ClassVar[int]
     revision: int
     members: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Member]
     shards: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Shard]
     shard_count: int
     absent_workers: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Member]
-    def __init__(self, revision: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardSetInfo.Shard, _Mapping]]] = ..., shard_count: _Optional[int] = ..., absent_workers: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ...) -> None: ...
+    statistics: ShardStatistics
+    hashes_keys: bool
+    def __init__(self, revision: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardSetInfo.Shard, _Mapping]]] = ..., shard_count: _Optional[int] = ..., absent_workers: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., statistics: _Optional[_Union[ShardStatistics, _Mapping]] = ..., hashes_keys: bool = ...) -> None: ...
+
+class ShardStatistics(_message.Message):
+    __slots__ = ("load_ratio", "oversized_shard_count", "load_move_count", "unserved_millis", "max_unserved_millis")
+    LOAD_RATIO_FIELD_NUMBER: _ClassVar[int]
+    OVERSIZED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LOAD_MOVE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNSERVED_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MAX_UNSERVED_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    load_ratio: float
+    oversized_shard_count: int
+    load_move_count: int
+    unserved_millis: int
+    max_unserved_millis: int
+    def __init__(self, load_ratio: _Optional[float] = ..., oversized_shard_count: _Optional[int] = ..., load_move_count: _Optional[int] = ..., unserved_millis: _Optional[int] = ..., max_unserved_millis: _Optional[int] = ...) -> None: ...
 
 class ShardSetSummary(_message.Message):
     __slots__ = ("shard_set", "shard_count", "member_count", "unowned_shard_count", "reserved_shard_count", "releasing_shard_count", "stuck_shard_count", "stuck_member_count")

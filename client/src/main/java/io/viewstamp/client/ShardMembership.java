@@ -16,6 +16,15 @@ public interface ShardMembership extends AutoCloseable {
     /** Returns the owned shards in ascending order. */
     List<Integer> getOwnedShards();
 
+    /**
+     * Sets the present load of an owned shard, in any unit that all workers of the set share. The set then balances loads
+     * instead of shard counts. The value holds until the next call or the end of the grant. Does not block, and has no
+     * effect if this worker does not own {@code shard}.
+     *
+     * @throws IllegalArgumentException if {@code load} is negative or not finite
+     */
+    void reportLoad(int shard, double load);
+
     /** True once a newer process has taken over the instance id. See {@link ShardListener#onReplaced}. */
     boolean isReplaced();
 

@@ -19,6 +19,7 @@ public final class ShardOptions {
     private boolean parallelCallbacks = true;
     private boolean resizeAccepted = true;
     private boolean forcedRelease = true;
+    private boolean keyHashing;
 
     private ShardOptions() {}
 
@@ -80,6 +81,18 @@ public final class ShardOptions {
         return copyWith(copy -> copy.resizeAccepted = accepted);
     }
 
+    /**
+     * Declares that the worker maps keys to shards with the join's shard count, as {@link Shards#getShardIndex} does. While
+     * the set has workers or grants, it then refuses a resize and any join with another count. Default: false.
+     */
+    public ShardOptions withKeyHashing(boolean hashing) {
+        return copyWith(copy -> copy.keyHashing = hashing);
+    }
+
+    public boolean hasKeyHashing() {
+        return keyHashing;
+    }
+
     public Optional<String> getInstanceId() {
         return instanceId;
     }
@@ -122,6 +135,7 @@ public final class ShardOptions {
         copy.parallelCallbacks = parallelCallbacks;
         copy.resizeAccepted = resizeAccepted;
         copy.forcedRelease = forcedRelease;
+        copy.keyHashing = keyHashing;
         change.accept(copy);
         return copy;
     }

@@ -21,6 +21,7 @@ public final class Shards {
      *
      * @param shardCount from 1 to 65,536. All processes must pass the same count, or one key has two owners. Take it from the
      *     application's configuration, and not from {@link ShardOwners#getShardCount}, which follows a resize.
+     *     Workers join {@link ShardOptions#withKeyHashing with key hashing}, so that the set enforces one count.
      */
     public static int getShardIndex(byte[] key, int shardCount) {
         if (shardCount < 1 || shardCount > Limits.MAX_SHARD_COUNT) {

@@ -12,6 +12,9 @@ public final class FeatureGate {
         if (command.hasSetLockWait() || command.getActivate().hasLockWait()) {
             return FeatureLevel.STATED_LOCK_WAIT;
         }
+        if (command.getJoinShardSet().getHashesKeys()) {
+            return FeatureLevel.KEY_HASHING;
+        }
         if (command.getActivate().getLockDelayMillis() != 0) {
             return FeatureLevel.LOCK_HOLDS;
         }

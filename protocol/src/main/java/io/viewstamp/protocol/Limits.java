@@ -21,6 +21,9 @@ public final class Limits {
     public static final int MAX_WORKER_WEIGHT = 10_000;
     public static final int MAX_INSTANCE_ID_CHARS = 256;
 
+    /** Keeps a renewal within the frame size that a node reads without waiting for a buffer. */
+    public static final int MAX_LOADS_PER_RENEWAL = 512;
+
     /** The limit of a shard set member's rejoin timeout and of its release timeout. */
     public static final long MAX_SHARD_TIMEOUT_MILLIS = 24 * 60 * 60 * 1000;
 

@@ -43,6 +43,11 @@ final class JoinOptions {
     Integer maxShards;
 
     @Option(
+            names = "--key-hashing",
+            description = "COMMAND maps keys to shards with --shards. The set then refuses any other count.")
+    boolean keyHashing;
+
+    @Option(
             names = "--ttl",
             paramLabel = "DURATION",
             description = "How long after this process fails its shards move. Default: 10s.")
@@ -67,6 +72,7 @@ final class JoinOptions {
         ShardOptions options = ShardOptions.defaults()
                 .withWeight(checkRange("--weight", weight, 1, Limits.MAX_WORKER_WEIGHT))
                 .withRejoinTimeout(rejoinTimeout)
+                .withKeyHashing(keyHashing)
                 // A shard moves only once COMMAND has answered or ended. After a pause, any timer could precede that.
                 .withForcedRelease(false)
                 .withReleaseTimeout(releaseTimeout.plus(KILL_DURATION));

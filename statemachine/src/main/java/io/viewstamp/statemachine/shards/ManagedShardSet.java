@@ -11,6 +11,7 @@ import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
+import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.ShardSetPlan;
@@ -45,6 +46,12 @@ public final class ManagedShardSet extends ShardSet {
     boolean isAbandoned;
 
     int heldShardCount;
+
+    /** Keys are mapped to shards with the present count, so two counts at once would give a key two owners. */
+    boolean hashesKeys;
+
+    /** Stored for the planners of later primaries. */
+    boolean hasLoads;
 
     /**
      * While this timer runs, a set without members keeps its pins, drains and former counts, even after an eviction or
@@ -99,6 +106,7 @@ public final class ManagedShardSet extends ShardSet {
     }
 
     void applyPlan(ShardSetPlan plan) {
+        hasLoads = plan.getHasLoads();
         plan.getDecisionsList().forEach(((DecidedAssignment) assignment)::applyDecision);
         markDirty();
     }
@@ -117,6 +125,8 @@ public final class ManagedShardSet extends ShardSet {
         // Below feature level 3, a client that cannot follow a resize undoes it by joining the set while it is idle.
         return request.getShardCount() == getShardCount()
                 || (formerShardCounts.contains(request.getShardCount())
+                        && !hashesKeys
+                        && !request.getHashesKeys()
                         && (request.getAcceptsResize() || !isReplaceable()));
     }
 
@@ -192,6 +202,9 @@ public final class ManagedShardSet extends ShardSet {
     }
 
     void join(JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
+        if (request.getHashesKeys() && !hashesKeys) {
+            checkSingleShardCount();
+        }
         Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
         StartTimeOrder startTimeOrder = new StartTimeOrder(this);
         ProcessIdentity process = table.hasFeatureLevel(FeatureLevel.PROCESS_IDENTITIES)
@@ -209,6 +222,10 @@ public final class ManagedShardSet extends ShardSet {
             incarnation = startTimeOrder.admitJoin(request, session, worker, maxIncarnation, replacedCode);
         }
         MemberSettings settings = createSettings(request, opNumber, incarnation);
+        if (table.hasFeatureLevel(FeatureLevel.KEY_HASHING)) {
+            settings = settings.toBuilder().setShardCount(request.getShardCount()).build();
+            hashesKeys = request.getHashesKeys() || (hashesKeys && mayHaveGrants());
+        }
         if (worker != null && worker.member != null) {
             worker.member.isReplaced = true;
             table.changes.replacedSession = worker.member.session;
@@ -229,6 +246,26 @@ public final class ManagedShardSet extends ShardSet {
         workers.mergeDuplicates(worker);
         isAbandoned = false;
         cancelRetentionTimer();
+    }
+
+    /** A held shard counts, because its revoked owner may not know yet. */
+    private boolean mayHaveGrants() {
+        return !members.isEmpty() || heldShardCount > 0;
+    }
+
+    /** Throws if a worker that has joined with an earlier count may own a shard, now or later. */
+    private void checkSingleShardCount() {
+        if (formerShardCounts.isEmpty()) {
+            return;
+        }
+        table.replayCost.chargeScan(members.size());
+        if (heldShardCount > 0
+                || members.values().stream().anyMatch(member -> member.settings.getShardCount() != getShardCount())) {
+            throw new RequestException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "shard_set=" + name + " cannot hash keys with shard_count=" + getShardCount()
+                            + " until the workers that may use an earlier count have left");
+        }
     }
 
     private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
@@ -266,6 +303,7 @@ public final class ManagedShardSet extends ShardSet {
     public void removeMember(Session session, boolean isExpired) {
         ShardMember member = getMember(session);
         isAbandoned = members.size() == 1 && (member.hasFailed || (isExpired && member.worker != null));
+        member.isExpired = isExpired;
         startLeaving(member);
         members.remove(session.id);
         unregisterMember(session, member.settings.getValue());
@@ -292,6 +330,12 @@ public final class ManagedShardSet extends ShardSet {
     void resize(int shardCount) {
         if (shardCount == getShardCount()) {
             return;
+        }
+        if (hashesKeys && mayHaveGrants()) {
+            throw new RequestException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "the workers of shard_set=" + name + " hash keys with shard_count=" + getShardCount()
+                            + "; stop them all before a resize to shard_count=" + shardCount);
         }
         table.budget.checkCapacity(computeAddedBytes(shardCount, 0));
         table.elections.checkShardNames(name, elections.size(), shardCount);

@@ -24,6 +24,9 @@ public final class ShardMember {
     /** The member leaves because its application has failed. */
     boolean hasFailed;
 
+    /** Set in the entry that removes the member, so no snapshot has it. */
+    boolean isExpired;
+
     int ownedShardCount;
     int releasingShardCount;
     int stuckShardCount;

@@ -21,6 +21,8 @@ final class ShardSetCodec {
         ManagedSetState.Builder state = ManagedSetState.newBuilder()
                 .setShardCount(shardSet.getShardCount())
                 .addAllFormerShardCounts(shardSet.formerShardCounts)
+                .setHashesKeys(shardSet.hashesKeys)
+                .setHasLoads(shardSet.hasLoads)
                 .setAbandoned(shardSet.isAbandoned);
         shardSet.assignment.encodeState(state);
         if (shardSet.retentionTimer != null) {
@@ -99,6 +101,8 @@ final class ShardSetCodec {
         RequestChecks.checkBounds("shard_count", managed.getShardCount(), 1, state.getShardsCount());
         shardSet.assignment.resize(managed.getShardCount());
         shardSet.formerShardCounts.addAll(managed.getFormerShardCountsList());
+        shardSet.hashesKeys = managed.getHashesKeys();
+        shardSet.hasLoads = managed.getHasLoads();
         shardSet.isAbandoned = managed.getAbandoned();
         shardSet.retentionTimer =
                 shardSet.table.timers.restoreTimer(managed.getRetentionTimer(), shardSet::endRetention);

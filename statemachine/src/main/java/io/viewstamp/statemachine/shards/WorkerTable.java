@@ -199,7 +199,7 @@ final class WorkerTable {
     /** Makes {@code member} the one that is granted the worker's shards. It starts without the failures of others. */
     void attachMember(Worker worker, ShardMember member) {
         if (worker.member == null && worker.reservationLimit != null) {
-            worker.reservationLimit.recordReturn(worker.rejoinTimeoutMillis);
+            worker.reservationLimit.recordReturn(worker.rejoinTimeoutMillis, member.session.ttlMillis);
         }
         unlinkMember(worker);
         linkMember(worker, member);
@@ -210,12 +210,12 @@ final class WorkerTable {
     }
 
     void markAbsent(Worker worker) {
-        boolean hasFailed = worker.member != null && worker.member.hasFailed;
+        ShardMember member = worker.member;
         unlinkMember(worker);
         boolean isReserved = worker.rejoinTimeoutMillis > 0
                 && !worker.isDrained
                 && (!table.hasFeatureLevel(FeatureLevel.FAILED_LEAVES)
-                        || getReservationLimit(worker).tryReserve(worker.rejoinTimeoutMillis, hasFailed));
+                        || getReservationLimit(worker).tryReserve(worker.rejoinTimeoutMillis, member));
         enterPhase(worker, isReserved ? WorkerState.Phase.RESERVED : WorkerState.Phase.REMEMBERED);
         updateAvailability(worker);
     }

@@ -66,6 +66,31 @@ class ShardWorkerFaultTest {
     }
 
     @Test
+    void killLoopDoesNotExtendTheReservation() throws IOException {
+        TestFleet.Member first = joinWithRejoinTimeout();
+        fleet.start(2);
+        first.crash();
+        fleet.runFor(TestFleet.TTL_MILLIS + 1000);
+        assertThat(fleet.getTotals().getReservedShardCount()).isEqualTo(4);
+        for (int count = 0; count < 3; count++) {
+            TestFleet.Member killed = joinWithRejoinTimeout();
+            fleet.runFor(3000);
+            assertThat(killed.getShards()).hasSize(4);
+            assertThat(fleet.group.tryRenew(killed.sessionId)).isTrue();
+            killed.crash();
+            fleet.group.restoreBackup();
+            fleet.runFor(TestFleet.TTL_MILLIS + 1000);
+            assertThat(fleet.getLoads()).containsExactly(6, 6);
+        }
+
+        TestFleet.Member stable = joinWithRejoinTimeout();
+        fleet.runFor(16_000);
+        stable.crash();
+        fleet.runFor(TestFleet.TTL_MILLIS + 1000);
+        assertThat(fleet.getTotals().getReservedShardCount()).isEqualTo(4);
+    }
+
+    @Test
     void orderlyStopAndLateFailureGetAWholeReservation() {
         TestFleet.Member first = joinWithRejoinTimeout();
         fleet.start(2);

@@ -16,6 +16,7 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.RenewSessionsResponse;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ShardLoadReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,8 +29,10 @@ import java.util.function.Function;
  * sessions that are at least half-way there join the batch, which aligns their schedules.
  */
 public final class SessionKeeper {
-    private static final int MAX_BATCH_SIZE = 1024;
     private static final long FAILURE_DELAY_NANOS = 50 * Durations.MILLISECOND_NANOS;
+
+    /** Between the renewals of a session whose shard loads do not fit into one. */
+    private static final long LOAD_REPORT_DELAY_NANOS = 100 * Durations.MILLISECOND_NANOS;
 
     private final ClientContext context;
     private final NamespaceChannel channel;
@@ -124,14 +127,24 @@ public final class SessionKeeper {
                 deadlineTimer.wakeAt(session.getCoreDeadlineNanos());
             }
         }
-        for (int start = 0; start < batch.size(); start += MAX_BATCH_SIZE) {
-            renewBatch(batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_SIZE)), nowNanos);
+        renewSessions(batch, nowNanos);
+    }
+
+    private void renewSessions(List<DefaultSession> sessions, long firstSendNanos) {
+        RenewalBatch batch = new RenewalBatch();
+        for (DefaultSession session : sessions) {
+            List<ShardLoadReport> reports = session.getShards().takeLoadReports();
+            while (!batch.tryAddSession(session, reports)) {
+                renewBatch(batch.sessions, batch.request, firstSendNanos);
+                batch = new RenewalBatch();
+            }
+        }
+        if (!batch.sessions.isEmpty()) {
+            renewBatch(batch.sessions, batch.request, firstSendNanos);
         }
     }
 
-    private void renewBatch(List<DefaultSession> batch, long firstSendNanos) {
-        RenewSessionsRequest.Builder request = RenewSessionsRequest.newBuilder();
-        batch.forEach(session -> request.addSessions(session.getReference()));
+    private void renewBatch(List<DefaultSession> batch, RenewSessionsRequest.Builder request, long firstSendNanos) {
         Completion completion = Completion.of(
                 response -> applyRenewals(batch, response.getRenewSessions(), firstSendNanos), failure -> {
                     // A timeout is followed by a new renewal at once, for as long as the outage lasts.
@@ -162,7 +175,11 @@ public final class SessionKeeper {
     private void applyRenewals(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
         for (DefaultSession session : batch) {
             schedules.replace(session, new Schedule());
-            scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
+            long dueNanos = firstSendNanos + session.getTtlNanos() / 3;
+            if (session.getShards().hasUnsentLoads()) {
+                dueNanos = Math.min(dueNanos, context.getNowNanos() + LOAD_REPORT_DELAY_NANOS);
+            }
+            scheduleRenewal(session, dueNanos);
         }
         extendDeadlines(batch, response, firstSendNanos);
     }

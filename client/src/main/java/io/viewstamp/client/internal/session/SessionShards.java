@@ -7,6 +7,8 @@ import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.ReplacedMembership;
+import io.viewstamp.protocol.ShardLoadReport;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The shard memberships of one session, as that session drives them. Confined to the loop, except where stated. */
@@ -34,6 +36,12 @@ public interface SessionShards {
     public void loseShards(LossReason reason);
 
     public void startLeave();
+
+    /** Returns the shard loads for the next renewal. Each call continues where the last one has ended. */
+    List<ShardLoadReport> takeLoadReports();
+
+    /** True if further loads follow those that {@link #takeLoadReports} has last returned. */
+    boolean hasUnsentLoads();
 
     /** Returns a signal that fires once every present grant is released by its listener or has timed out. */
     public Signal createStoppedSignal();

@@ -22,6 +22,7 @@ import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardResignReason;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -60,7 +61,7 @@ final class DefaultShardMembership implements ShardMembership {
     private final Set<ShardHolder> runningHolders = new LinkedHashSet<>();
 
     /** The latest of those for each shard. Read by any thread. */
-    private final Map<Integer, ShardHolder> holders = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Integer, ShardHolder> holders = new ConcurrentSkipListMap<>();
 
     /** Tokens that arrived while the session's deadline had passed, by shard. */
     private final NavigableMap<Integer, Long> undeliveredTokens = new TreeMap<>();
@@ -100,6 +101,7 @@ final class DefaultShardMembership implements ShardMembership {
     private boolean leaveSent;
     private volatile boolean replaced;
     private volatile boolean hasFailed;
+    private volatile boolean hasLoads;
 
     DefaultShardMembership(
             DefaultSession session,
@@ -127,6 +129,26 @@ final class DefaultShardMembership implements ShardMembership {
     @Override
     public List<Integer> getOwnedShards() {
         return holders.keySet().stream().filter(this::isOwner).toList();
+    }
+
+    @Override
+    public void reportLoad(int shard, double load) {
+        if (!Double.isFinite(load) || load < 0) {
+            throw new IllegalArgumentException("load=" + load + " of shard=" + shard + " is negative or not finite");
+        }
+        ShardHolder holder = holders.get(shard);
+        if (holder != null) {
+            holder.setLoad((float) Math.min(load, Float.MAX_VALUE));
+            hasLoads = true;
+        }
+    }
+
+    boolean hasLoads() {
+        return hasLoads;
+    }
+
+    Collection<ShardHolder> getHoldersFrom(int firstShard) {
+        return holders.tailMap(firstShard, true).values();
     }
 
     @Override

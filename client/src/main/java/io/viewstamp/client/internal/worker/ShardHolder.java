@@ -67,6 +67,9 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     private boolean isReleasing;
 
+    /** NaN until the application reports one, from any thread. */
+    private volatile float load = Float.NaN;
+
     ShardHolder(DefaultShardMembership membership, int shard, long token) {
         this.membership = membership;
         this.context = membership.getSession().getContext();
@@ -87,6 +90,14 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     int getShard() {
         return shard;
+    }
+
+    float getLoad() {
+        return load;
+    }
+
+    void setLoad(float newLoad) {
+        load = newLoad;
     }
 
     DefaultLeadership getOwnership() {

@@ -22,6 +22,7 @@ final class ShardJoins {
                 .setValue(Utf8.encodeString(workerName))
                 .setInstanceId(options.getInstanceId().orElse(""))
                 .setRejoinTimeoutMillis(options.getRejoinTimeout().toMillis())
+                .setHashesKeys(options.hasKeyHashing())
                 .setAcceptsResize(options.isResizeAccepted())
                 .setReleaseTimeoutMillis(options.getReleaseTimeout().toMillis());
         options.getMaxShards().ifPresent(request::setMaxShards);

@@ -16,7 +16,9 @@ import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ReplacedMembership;
+import io.viewstamp.protocol.ShardLoadReport;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ public final class ShardMemberships implements SessionShards {
 
     /** Keeps a membership after it has left, because its successor needs its token floor. */
     private final Map<String, DefaultShardMembership> memberships = new LinkedHashMap<>();
+
+    private final LoadCursor loadCursor = new LoadCursor();
 
     public ShardMemberships(DefaultSession session, ShardRegistry registry) {
         this.session = session;
@@ -102,6 +106,16 @@ public final class ShardMemberships implements SessionShards {
     @Override
     public void startLeave() {
         memberships.values().forEach(DefaultShardMembership::startLeave);
+    }
+
+    @Override
+    public List<ShardLoadReport> takeLoadReports() {
+        return loadCursor.takeReports(memberships.values());
+    }
+
+    @Override
+    public boolean hasUnsentLoads() {
+        return loadCursor.hasUnsentLoads();
     }
 
     @Override
