@@ -223,7 +223,8 @@ public final class ManagedShardSet extends ShardSet {
         }
         MemberSettings settings = createSettings(request, opNumber, incarnation);
         if (table.hasFeatureLevel(FeatureLevel.KEY_HASHING)) {
-            settings = settings.toBuilder().setShardCount(request.getShardCount()).build();
+            settings =
+                    settings.toBuilder().setShardCount(request.getShardCount()).build();
             hashesKeys = request.getHashesKeys() || (hashesKeys && mayHaveGrants());
         }
         if (worker != null && worker.member != null) {

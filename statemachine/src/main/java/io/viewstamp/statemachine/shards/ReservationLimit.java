@@ -37,7 +37,8 @@ final class ReservationLimit {
 
     /** Records the departure of the worker's {@code member}, if it had one, and returns true if its shards are reserved. */
     boolean tryReserve(long rejoinTimeoutMillis, @Nullable ShardMember member) {
-        if (member != null && ((member.hasFailed && returnTimer != null) || (member.isExpired && expiryTimer != null))) {
+        if (member != null
+                && ((member.hasFailed && returnTimer != null) || (member.isExpired && expiryTimer != null))) {
             cancelReturnTimers();
         } else {
             cancelTimers();
@@ -71,7 +72,7 @@ final class ReservationLimit {
     void encodeState(WorkerState.Builder state) {
         state.setReservationTimer(LoggedTimers.encodeTimer(reservationTimer))
                 .setReturnTimer(LoggedTimers.encodeTimer(returnTimer))
-.setExpiryTimer(LoggedTimers.encodeTimer(expiryTimer));
+                .setExpiryTimer(LoggedTimers.encodeTimer(expiryTimer));
     }
 
     void restoreState(WorkerState state) {

@@ -33,8 +33,10 @@ final class ShardSetReports {
     }
 
     static ShardSetInfo createInfo(ManagedShardSet shardSet, long revision) {
-        ShardSetInfo.Builder info =
-                ShardSetInfo.newBuilder().setRevision(revision).setShardCount(shardSet.getShardCount()).setHashesKeys(shardSet.hashesKeys);
+        ShardSetInfo.Builder info = ShardSetInfo.newBuilder()
+                .setRevision(revision)
+                .setShardCount(shardSet.getShardCount())
+                .setHashesKeys(shardSet.hashesKeys);
         Map<Worker, Integer> workerIndexes = new HashMap<>();
         for (ShardMember member : shardSet.getMembers()) {
             if (member.worker != null) {

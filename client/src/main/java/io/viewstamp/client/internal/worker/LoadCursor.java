@@ -36,7 +36,8 @@ final class LoadCursor {
             ShardLoadReport.Builder report = ShardLoadReport.newBuilder()
                     .setSessionId(membership.getSession().getId())
                     .setShardSet(membership.getSetId().shardSet());
-            remainingBytes -= MAX_REPORT_HEADER_BYTES + report.getShardSetBytes().size();
+            remainingBytes -=
+                    MAX_REPORT_HEADER_BYTES + report.getShardSetBytes().size();
             boolean isComplete = addLoads(membership, report, remainingBytes / MAX_BYTES_PER_LOAD);
             if (report.getLoadsCount() > 0) {
                 reports.add(report.build());
