@@ -76,6 +76,8 @@ def decode_condition(condition: Json) -> viewstamp.Condition:
 def decode_operation(operation: Json) -> viewstamp.Operation:
     if operation["op"] == "put":
         return viewstamp.Operation.put(operation["key"], operation["value"])
+    if operation["op"] == "increment":
+        return viewstamp.Operation.increment(operation["key"], int(operation["delta"]))
     if operation["op"] == "delete":
         return viewstamp.Operation.delete(decode_range(operation))
     return viewstamp.Operation.get(decode_range(operation))
@@ -203,6 +205,8 @@ class Adapter:
             results.append({})
             if operation["op"] == "get":
                 results[-1]["entries"] = encode_entries(*result.get_entries(index))
+            elif operation["op"] == "increment":
+                results[-1]["incremented_value"] = result.get_incremented_value(index)
             elif operation["op"] == "delete":
                 results[-1]["deleted_count"] = result.get_deleted_count(index)
         return {"succeeded": result.succeeded, "revision": result.revision, "results": results}

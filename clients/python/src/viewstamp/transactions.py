@@ -62,6 +62,13 @@ class Operation:
         return cls(proto.TxnOperation(put=request))
 
     @classmethod
+    def increment(cls, key: str | bytes, delta: int = 1) -> Self:
+        """Adds `delta` to a decimal value. An absent key counts as 0; the session is unchanged."""
+        check_integer("delta", delta, -(2**63), 2**63 - 1)
+        request = proto.IncrementRequest(key=encode_bytes("key", key), delta=delta)
+        return cls(proto.TxnOperation(increment=request))
+
+    @classmethod
     def delete(cls, keys: str | bytes | KeyRange) -> Self:
         keys = to_key_range(keys)
         request = proto.DeleteRangeRequest(key=keys.start, range_end=keys.end)
@@ -108,6 +115,9 @@ class TransactionResult:
 
     def get_deleted_count(self, operation_index: int) -> int:
         return self._get_result(operation_index, "delete_range").delete_range.deleted_count
+
+    def get_incremented_value(self, operation_index: int) -> int:
+        return self._get_result(operation_index, "increment").increment.value
 
     def _get_result(self, operation_index: int, expected_kind: str) -> proto.TxnOperationResult:
         check_integer("operation_index", operation_index, 0, len(self._results) - 1)

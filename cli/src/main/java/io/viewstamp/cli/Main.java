@@ -20,6 +20,7 @@ import io.viewstamp.cli.election.LeaderCommand;
 import io.viewstamp.cli.keys.CasCommand;
 import io.viewstamp.cli.keys.DeleteCommand;
 import io.viewstamp.cli.keys.GetCommand;
+import io.viewstamp.cli.keys.IncrementCommand;
 import io.viewstamp.cli.keys.ListCommand;
 import io.viewstamp.cli.keys.PutCommand;
 import io.viewstamp.cli.keys.WatchCommand;
@@ -57,6 +58,7 @@ public final class Main {
             PutCommand.class,
             GetCommand.class,
             CasCommand.class,
+            IncrementCommand.class,
             DeleteCommand.class,
             ListCommand.class,
             WatchCommand.class,

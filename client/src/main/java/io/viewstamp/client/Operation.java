@@ -2,6 +2,7 @@ package io.viewstamp.client;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.IncrementRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
@@ -40,6 +41,27 @@ public record Operation(TxnOperation operation) {
     public static Operation put(ByteString key, ByteString value) {
         return new Operation(TxnOperation.newBuilder()
                 .setPut(PutRequest.newBuilder().setKey(key).setValue(value))
+                .build());
+    }
+
+    public static Operation increment(String key, long delta) {
+        return increment(Utf8.encodeString(key), delta);
+    }
+
+    public static Operation increment(byte[] key, long delta) {
+        return increment(ByteString.copyFrom(key), delta);
+    }
+
+    /**
+     * Adds {@code delta} to the decimal value of {@code key}. An absent key counts as 0 and is created without a
+     * session; an existing key keeps its session. If the value or the sum is not a 64-bit integer, the transaction fails
+     * with {@code FAILED_PRECONDITION} and changes nothing.
+     *
+     * @see TransactionResult#getIncrementedValue
+     */
+    public static Operation increment(ByteString key, long delta) {
+        return new Operation(TxnOperation.newBuilder()
+                .setIncrement(IncrementRequest.newBuilder().setKey(key).setDelta(delta))
                 .build());
     }
 

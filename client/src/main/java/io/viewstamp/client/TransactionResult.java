@@ -27,6 +27,13 @@ public record TransactionResult(boolean succeeded, long revision, List<TxnOperat
                 .getDeletedCount();
     }
 
+    /** Returns the value that the increment at {@code operationIndex} of the executed branch stored. */
+    public long getIncrementedValue(int operationIndex) {
+        return getResult(operationIndex, TxnOperationResult.BodyCase.INCREMENT, "an increment")
+                .getIncrement()
+                .getValue();
+    }
+
     private TxnOperationResult getResult(int operationIndex, TxnOperationResult.BodyCase expected, String description) {
         TxnOperationResult result = results.get(operationIndex);
         if (result.getBodyCase() != expected) {

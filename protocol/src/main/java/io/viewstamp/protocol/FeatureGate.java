@@ -9,6 +9,9 @@ public final class FeatureGate {
         if (command.hasExpectedSettingsVersion()) {
             return FeatureLevel.SETTINGS_VERSIONS;
         }
+        if (command.hasTxn() && TxnOperations.containsOperation(command.getTxn(), TxnOperation::hasIncrement)) {
+            return FeatureLevel.INCREMENTS;
+        }
         if (command.hasSetLockWait() || command.getActivate().hasLockWait()) {
             return FeatureLevel.STATED_LOCK_WAIT;
         }

@@ -108,6 +108,9 @@ public final class FeatureLevel {
     /** A shard records the revision of its proclaimed value, so that any member can resume a stream of owners. */
     public static final int OWNER_POSITIONS = 4;
 
+    /** A transaction can increment a key. */
+    public static final int INCREMENTS = 4;
+
     /** The primary grants release tickets, and execution no longer records acquisitions. */
     public static final int RELEASE_TICKETS = 4;
 

@@ -1,13 +1,15 @@
 package io.viewstamp.protocol;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Visits the operations of all branches of a transaction, nested ones included. */
 public final class TxnOperations {
+    private static final ByteString LONGEST_COUNTER_VALUE = ByteString.copyFromUtf8(Long.toString(Long.MIN_VALUE));
+
     private TxnOperations() {}
 
     public static void forEachOperation(TxnRequest request, Consumer<TxnOperation> action) {
@@ -23,10 +25,35 @@ public final class TxnOperations {
     }
 
     public static boolean containsOperation(TxnRequest txn, Predicate<TxnOperation> condition) {
-        return Stream.concat(txn.getSuccessList().stream(), txn.getFailureList().stream())
-                .anyMatch(operation -> operation.hasTxn()
-                        ? containsOperation(operation.getTxn(), condition)
-                        : condition.test(operation));
+        return containsOperation(txn.getSuccessList(), condition) || containsOperation(txn.getFailureList(), condition);
+    }
+
+    private static boolean containsOperation(List<TxnOperation> branch, Predicate<TxnOperation> condition) {
+        for (TxnOperation operation : branch) {
+            if (operation.hasTxn() ? containsOperation(operation.getTxn(), condition) : condition.test(operation)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns true for a put or an increment. */
+    public static boolean storesValue(TxnOperation operation) {
+        return operation.hasPut() || operation.hasIncrement();
+    }
+
+    /**
+     * Returns the put of {@code operation}, or the largest put that its increment can amount to. Any other operation
+     * gives an empty message.
+     */
+    public static PutRequest getLargestPut(TxnOperation operation) {
+        return operation.hasIncrement()
+                ? PutRequest.newBuilder()
+                        .setKey(operation.getIncrement().getKey())
+                        .setValue(LONGEST_COUNTER_VALUE)
+                        .setKeepSession(true)
+                        .build()
+                : operation.getPut();
     }
 
     /** Returns the deletions that {@code command} can execute, in any branch. */

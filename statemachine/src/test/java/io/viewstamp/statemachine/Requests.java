@@ -62,6 +62,16 @@ public final class Requests {
                         DeleteRangeRequest.newBuilder().setKey(toBytes(key)).setRangeEnd(toBytes(rangeEnd)));
     }
 
+    public static Command.Builder increment(String key, long delta) {
+        Command.Builder command = Command.newBuilder();
+        command.getTxnBuilder()
+                .addSuccessBuilder()
+                .getIncrementBuilder()
+                .setKey(toBytes(key))
+                .setDelta(delta);
+        return command;
+    }
+
     public static Command.Builder executeAll(Command.Builder... commands) {
         TxnRequest.Builder txn = TxnRequest.newBuilder();
         for (Command.Builder command : commands) {

@@ -62,7 +62,7 @@ enum WriteClass {
                     case DELETE_RANGE -> classifyDeletion(operation.getDeleteRange());
                     case RANGE -> classifyRange(operation.getRange());
                     case TXN -> classifyTxn(operation.getTxn());
-                    case BODY_NOT_SET -> SMALL;
+                    case INCREMENT, BODY_NOT_SET -> SMALL;
                 };
                 txnClass = operationClass.compareTo(txnClass) > 0 ? operationClass : txnClass;
             }

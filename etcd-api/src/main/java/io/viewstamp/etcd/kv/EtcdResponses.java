@@ -103,7 +103,8 @@ public final class EtcdResponses {
                 case PUT -> operation.setPut(toPut(result.getPut(), header));
                 case DELETE_RANGE -> operation.setDeleteRange(toDeleteRange(result.getDeleteRange(), header));
                 case TXN -> operation.setTxn(translateTxn(result.getTxn(), Etcd.ResponseHeader.getDefaultInstance()));
-                case BODY_NOT_SET -> throw new IllegalStateException("a transaction's result has no known body");
+                case INCREMENT, BODY_NOT_SET ->
+                    throw new IllegalStateException("etcd has no result of type " + result.getBodyCase());
             };
         }
     }

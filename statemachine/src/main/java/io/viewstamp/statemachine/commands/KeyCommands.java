@@ -12,6 +12,7 @@ import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
@@ -129,7 +130,8 @@ final class KeyCommands implements CommandHandler {
                 : command.hasTxn()
                         && containsOperation(
                                 command.getTxn(),
-                                operation -> operation.hasPut() && condition.test(operation.getPut()));
+                                operation -> TxnOperations.storesValue(operation)
+                                        && condition.test(TxnOperations.getLargestPut(operation)));
     }
 
     @Override
@@ -140,7 +142,8 @@ final class KeyCommands implements CommandHandler {
                     : DeletionStep.SMALL_DELETION;
         }
         TxnRequest txn = command.getTxn();
-        if (!containsOperation(txn, TxnOperation::hasDeleteRange) || containsOperation(txn, TxnOperation::hasPut)) {
+        if (!containsOperation(txn, TxnOperation::hasDeleteRange)
+                || containsOperation(txn, TxnOperations::storesValue)) {
             return null;
         }
         boolean isLarge = txn.getComparesList().stream().allMatch(Compare::getIsGuard)

@@ -15,6 +15,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.keys.KeyRange;
@@ -129,9 +130,10 @@ public final class KeyRequestValidator {
                 validateRange(operation.getRange());
                 yield List.of();
             }
-            case PUT -> {
-                validatePut(operation.getPut());
-                yield List.of(new Mutation(KeyRange.of(operation.getPut().getKey(), ByteString.EMPTY), true));
+            case PUT, INCREMENT -> {
+                PutRequest put = TxnOperations.getLargestPut(operation);
+                validatePut(put);
+                yield List.of(new Mutation(KeyRange.of(put.getKey(), ByteString.EMPTY), true));
             }
             case DELETE_RANGE -> {
                 DeleteRangeRequest request = operation.getDeleteRange();

@@ -146,6 +146,8 @@ public final class Transaction implements ResumableTask<TxnResponse> {
             return switch (next.getBodyCase()) {
                 case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
                 case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
+                case INCREMENT ->
+                    budget -> result.setIncrement(Counters.incrementKey(state, next.getIncrement(), limit, budget));
                 case DELETE_RANGE ->
                     guard.startDeletion(state.keys, next.getDeleteRange(), limit)
                             .mapResult(result::setDeleteRange);

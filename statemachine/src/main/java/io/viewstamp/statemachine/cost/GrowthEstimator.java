@@ -7,6 +7,7 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.elections.ElectionBudget;
@@ -119,7 +120,7 @@ public final class GrowthEstimator {
         long bytes = 0;
         for (TxnOperation operation : operations) {
             bytes += switch (operation.getBodyCase()) {
-                case PUT -> estimateGrowth(operation.getPut(), subtractReplaced);
+                case PUT, INCREMENT -> estimateGrowth(TxnOperations.getLargestPut(operation), subtractReplaced);
                 case TXN -> estimateGrowth(operation.getTxn(), subtractReplaced);
                 case RANGE -> 1;
                 case DELETE_RANGE, BODY_NOT_SET -> 0;

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.HeapSizes;
@@ -141,7 +142,7 @@ public final class WriteCost {
         WriteCost cost = new WriteCost(state, backlog);
         for (TxnOperation operation : operations) {
             switch (operation.getBodyCase()) {
-                case PUT -> cost.addPut(operation.getPut());
+                case PUT, INCREMENT -> cost.addPut(TxnOperations.getLargestPut(operation));
                 case DELETE_RANGE -> cost.addDeletion(operation.getDeleteRange());
                 case RANGE -> cost.addRead(operation.getRange());
                 case TXN -> cost.addTransaction(operation.getTxn());

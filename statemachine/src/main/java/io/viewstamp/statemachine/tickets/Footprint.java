@@ -48,7 +48,8 @@ final class Footprint {
     static Footprint fromEphemeralPuts(Command command) {
         Footprint footprint = new Footprint();
         footprint.addIfEphemeral(command.getPut());
-        TxnOperations.forEachOperation(command.getTxn(), operation -> footprint.addIfEphemeral(operation.getPut()));
+        TxnOperations.forEachOperation(
+                command.getTxn(), operation -> footprint.addIfEphemeral(TxnOperations.getLargestPut(operation)));
         return footprint;
     }
 
@@ -81,7 +82,7 @@ final class Footprint {
     private void addOperation(TxnOperation operation) {
         switch (operation.getBodyCase()) {
             case RANGE -> addRead(operation.getRange());
-            case PUT -> addPut(operation.getPut());
+            case PUT, INCREMENT -> addPut(TxnOperations.getLargestPut(operation));
             case DELETE_RANGE ->
                 addRange(
                         operation.getDeleteRange().getKey(),

@@ -15,6 +15,7 @@ enum Promise {
     CURRENT_READS,
     COMPARE_AND_SET,
     ATOMIC_TRANSACTIONS,
+    ATOMIC_INCREMENTS,
     CONSISTENT_PAGING,
     HISTORICAL_READS,
     CONSISTENT_CACHE,
@@ -115,6 +116,7 @@ enum Promise {
             case CURRENT_LEADER_READS -> LeadershipChecks.checkLeaderReads(record);
             case ALTERNATING_SHARD_CALLBACKS -> LeadershipChecks.checkShardCallbacks(record);
             case ONE_GROUP,
+                    ATOMIC_INCREMENTS,
                     ORDERED_LEADER_OBSERVATIONS,
                     ALL_SHARDS_OWNED,
                     SHARD_TAKEOVER,

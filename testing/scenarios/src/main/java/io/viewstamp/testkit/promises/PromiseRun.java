@@ -83,7 +83,10 @@ final class PromiseRun {
             Namespace namespace = target.getCluster().getClient().getNamespace(name);
             namespace.withSession(namespace.openSession(SURVIVING_TTL)).put(SURVIVING_KEY, "");
         }
+        CounterWorkload counter = new CounterWorkload(record);
         for (String client : CLIENT_NAMES) {
+            Namespace counted = target.getClient(client).getNamespace(TestCluster.MOVING);
+            workers.startWorker(client + "-counter", stepRandom -> counter.runStep(counted, stepRandom));
             for (String name : TestCluster.NAMESPACES) {
                 RecordingNamespace namespace = target.getNamespace(client, name);
                 Namespace operator = target.getCluster().getClient().getNamespace(name);

@@ -240,6 +240,7 @@ class PromiseTest {
             case ALTERNATING_SHARD_CALLBACKS ->
                 List.of(new ShardCallback("m", 1, true), new ShardCallback("m", 1, !valid));
             case ONE_GROUP,
+                    ATOMIC_INCREMENTS,
                     ORDERED_LEADER_OBSERVATIONS,
                     ALL_SHARDS_OWNED,
                     SHARD_TAKEOVER,

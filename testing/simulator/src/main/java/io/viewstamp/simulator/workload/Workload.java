@@ -36,6 +36,7 @@ public final class Workload {
     private final List<String> workerHosts;
     private final ShardWorkload shards;
     private final ReleaseWorkload releases;
+    private final CounterWorkload counter;
     private final List<Worker> workers = new ArrayList<>();
     private final Set<String> missingReads = new TreeSet<>();
     private int workerCount;
@@ -62,6 +63,11 @@ public final class Workload {
         releases = new ReleaseWorkload(
                 new ClientProcess(cluster, workerHosts.getFirst(), ADMIN_TIMEOUT, random.split()),
                 new ClientProcess(cluster, workerHosts.getLast(), ADMIN_TIMEOUT, random.split()),
+                namespaces.getLast());
+        counter = new CounterWorkload(
+                List.of(
+                        new ClientProcess(cluster, workerHosts.getFirst(), ADMIN_TIMEOUT, random.split()),
+                        new ClientProcess(cluster, workerHosts.getLast(), ADMIN_TIMEOUT, random.split())),
                 namespaces.getLast());
     }
 
@@ -111,6 +117,7 @@ public final class Workload {
         administrator.start();
         shards.start();
         releases.startRound();
+        counter.start();
         sampleLeadership();
         probeNamespaces();
         scheduleWorkerFault();
@@ -238,6 +245,7 @@ public final class Workload {
         workers.clear();
         shards.terminate();
         releases.terminate();
+        counter.terminate();
         ClientProcess reader = new ClientProcess(cluster, ADMIN_HOST, Duration.ofSeconds(5), random.split());
         for (String namespace : namespaces) {
             KeyActor actor = new KeyActor(reader, "reader", reader.client.getNamespace(namespace), recorder);

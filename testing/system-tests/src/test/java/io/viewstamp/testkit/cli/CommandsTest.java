@@ -55,6 +55,15 @@ class CommandsTest {
     }
 
     @Test
+    void incrementPrintsTheSum() throws Exception {
+        assertThat(cli.run("increment counter/a").getText()).isEqualTo("1");
+        assertThat(cli.run("increment counter/a -5").getText()).isEqualTo("-4");
+        assertThat(cli.run("get counter/a").getText()).isEqualTo("-4");
+        cli.run("put counter/a text");
+        cli.run("increment counter/a").assertFailure(1, "not a 64-bit decimal integer");
+    }
+
+    @Test
     void secondInitIsRefused() {
         cli.run("init").assertFailure(1, "already");
     }

@@ -64,6 +64,10 @@ final class JsonCodec {
                         Operation.put(
                                 operation.path("key").asText(),
                                 operation.path("value").asText());
+                    case "increment" ->
+                        Operation.increment(
+                                operation.path("key").asText(),
+                                operation.path("delta").asLong());
                     case "delete" -> Operation.delete(decodeRange(operation));
                     default -> Operation.get(decodeRange(operation));
                 })
@@ -110,6 +114,7 @@ final class JsonCodec {
                     switch (result.results().get(index).getBodyCase()) {
                         case RANGE -> Map.of("entries", encodeEntries(result.getEntries(index)));
                         case DELETE_RANGE -> Map.of("deleted_count", result.getDeletedCount(index));
+                        case INCREMENT -> Map.of("incremented_value", result.getIncrementedValue(index));
                         default -> Map.of();
                     });
         }

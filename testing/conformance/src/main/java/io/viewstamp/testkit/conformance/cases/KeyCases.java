@@ -107,6 +107,15 @@ final class KeyCases {
         checkEqual("a read-only transaction", readOnly.path("results"), second.path("results"));
         client.send("commit", "then", read, "fence", Map.of("election", "e", "token", 1L))
                 .awaitError("fenced", "");
+
+        // A double cannot represent either sum.
+        long delta = -(1L << 53) - 1;
+        List<Object> increment = List.of(Map.of("op", "increment", "key", "counter", "delta", delta));
+        for (long expected : List.of(delta, 2 * delta)) {
+            JsonNode result =
+                    client.call("commit", "then", increment).path("results").path(0);
+            checkEqual("incremented_value", result.path("incremented_value").asLong(), expected);
+        }
     }
 
     static void checkLargeResponses(CaseContext context) {
