@@ -1,0 +1,211 @@
+package core
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+const (
+	protocolVersion = 1
+	featureLevel    = 4
+
+	handshakeTimeout = 10 * time.Second
+	// closeTimeout limits the write of a connection's last frames.
+	closeTimeout = 100 * time.Millisecond
+
+	headerBytes      = 4
+	bufferBytes      = 64 << 10
+	maxResponseBytes = 1 << 30
+)
+
+// connection is one TCP connection, with a goroutine that reads and one that writes.
+// Its methods run without the pool's mutex, except for beginFrame and endFrame.
+type connection struct {
+	node *node
+	// Done when the node has dropped this connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// A result of getTime.
+	lastReceiveTime atomic.Int64
+	hasOutput       chan struct{}
+	// The frames that the writing goroutine has not taken. Guarded by the pool's mutex.
+	output []byte
+
+	// Set before the writing goroutine starts. stream is socket, or TLS on it.
+	socket net.Conn
+	stream net.Conn
+	reader *bufio.Reader
+}
+
+func (c *connection) run(hello *wire.Hello) {
+	reply, failure := c.open(hello)
+	pool := c.node.pool
+	if failure == nil {
+		pool.startGoroutine(c.writeFrames)
+		c.runIfCurrent(func() { c.node.completeHandshake(reply) })
+		failure = newFailure(wire.FailureCode_UNAVAILABLE, "the connection has failed: %v", c.readResponses())
+	} else if c.socket != nil {
+		c.socket.Close()
+	}
+	c.runIfCurrent(func() { c.node.fail(failure) })
+}
+
+func (c *connection) runIfCurrent(action func()) {
+	c.node.pool.mutex.Lock()
+	defer c.node.pool.unlock()
+	if c.node.connection == c {
+		action()
+	}
+}
+
+func (c *connection) open(hello *wire.Hello) (*wire.HelloReply, *Failure) {
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", c.node.address)
+	if err != nil {
+		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "%v", err)
+	}
+	c.socket, c.stream = socket, socket
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	reply, err := c.exchangeHello(hello)
+
+	var verificationError *tls.CertificateVerificationError
+	var operationError *net.OpError
+	switch {
+	case err == nil:
+		return reply, nil
+	case ctx.Err() != nil:
+		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "no handshake within %v", handshakeTimeout)
+	case errors.As(err, &verificationError):
+		return nil, newFailure(wire.FailureCode_UNAUTHENTICATED, "the node's certificate is rejected: %v", verificationError.Err)
+	case errors.As(err, &operationError) && operationError.Op == "remote error":
+		// Package tls reports a received alert in this way.
+		return nil, newFailure(wire.FailureCode_UNAUTHENTICATED, "the node has rejected TLS or the client's certificate: %v", err)
+	default:
+		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "the handshake has failed (%v); check that both ends use TLS, or neither", err)
+	}
+}
+
+func (c *connection) exchangeHello(hello *wire.Hello) (*wire.HelloReply, error) {
+	if state := c.node.pool.tls; state != nil {
+		stream := tls.Client(c.socket, state.createConfig())
+		if err := stream.Handshake(); err != nil {
+			return nil, err
+		}
+		c.stream = stream
+	}
+	c.reader = bufio.NewReaderSize(c, bufferBytes)
+	body, err := proto.Marshal(hello)
+	if err != nil {
+		return nil, err
+	}
+	// If this write fails, the read fails too, and may return the node's alert about the client's certificate.
+	_, _ = c.stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	reply := new(wire.HelloReply)
+	return reply, c.readFrame(reply, bufferBytes)
+}
+
+// Read records the time of each read, so that a large response does not count as silence.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.stream.Read(buffer)
+	c.lastReceiveTime.Store(int64(getTime()))
+	return count, err
+}
+
+func (c *connection) readFrame(message proto.Message, maxBytes uint32) error {
+	header, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return err
+	}
+	length := binary.BigEndian.Uint32(header)
+	if length > maxBytes {
+		return fmt.Errorf("a frame of %d bytes exceeds the limit of %d bytes", length, maxBytes)
+	}
+	var frame []byte
+	if size := headerBytes + int(length); size > bufferBytes {
+		frame = make([]byte, size)
+		_, err = io.ReadFull(c.reader, frame)
+	} else if frame, err = c.reader.Peek(size); err == nil {
+		// frame stays valid until the next read.
+		_, err = c.reader.Discard(size)
+	}
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(frame[headerBytes:], message)
+}
+
+func (c *connection) hasBufferedFrame() bool {
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	return len(buffered) >= headerBytes && uint32(len(buffered)-headerBytes) >= binary.BigEndian.Uint32(buffered)
+}
+
+// readResponses takes the pool's mutex once for all responses that have arrived together.
+func (c *connection) readResponses() error {
+	var responses []*wire.Response
+	for {
+		response := new(wire.Response)
+		if err := c.readFrame(response, maxResponseBytes); err != nil {
+			return err
+		}
+		responses = append(responses, response)
+		if !c.hasBufferedFrame() {
+			c.runIfCurrent(func() { c.node.dispatchResponses(responses) })
+			clear(responses)
+			responses = responses[:0]
+		}
+	}
+}
+
+// beginFrame reserves a header in output, and returns the argument for endFrame.
+func (c *connection) beginFrame() int {
+	c.output = append(c.output, make([]byte, headerBytes)...)
+	return len(c.output)
+}
+
+func (c *connection) endFrame(bodyOffset int) {
+	binary.BigEndian.PutUint32(c.output[bodyOffset-headerBytes:], uint32(len(c.output)-bodyOffset))
+	if bodyOffset == headerBytes {
+		select {
+		case c.hasOutput <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *connection) writeFrames() {
+	// A close of the TLS stream could block on its alert.
+	defer c.socket.Close()
+	defer context.AfterFunc(c.ctx, func() { _ = c.socket.SetWriteDeadline(time.Now().Add(closeTimeout)) })()
+	pool := c.node.pool
+	var buffer []byte
+	for isLast := false; !isLast; {
+		select {
+		case <-c.hasOutput:
+		case <-c.ctx.Done():
+			isLast = true
+			_ = c.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+		}
+		pool.mutex.Lock()
+		buffer, c.output = c.output, buffer[:0]
+		pool.mutex.Unlock()
+		if _, err := c.stream.Write(buffer); err != nil {
+			return
+		}
+		if cap(buffer) > 4*bufferBytes {
+			buffer = nil
+		}
+	}
+}

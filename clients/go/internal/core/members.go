@@ -1,0 +1,137 @@
+package core
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+const (
+	// A paused node accepts a connection but does not finish the handshake, so the next is tried after this delay.
+	connectStagger   = 50 * time.Millisecond
+	demotionDuration = 2 * time.Second
+)
+
+type member struct {
+	name string
+	// nil while the address is unknown.
+	node *node
+	// Orders the members once the group has asked its clients to spread.
+	randomRank   uint64
+	avoidedUntil time.Duration
+	demotedUntil time.Duration
+}
+
+// memberSelector keeps the newest route of one group, and orders its members by preference.
+type memberSelector struct {
+	pool         *Pool
+	epoch, view  uint64
+	primary      string
+	isSpread     bool
+	members      []*member
+	refusalCount int
+}
+
+func (s *memberSelector) offerRoute(route *wire.Route) {
+	order := cmp.Or(cmp.Compare(route.Epoch, s.epoch), cmp.Compare(route.View, s.view))
+	if order < 0 {
+		return
+	}
+	if order > 0 || route.Primary != "" {
+		s.epoch, s.view, s.primary = route.Epoch, route.View, route.Primary
+	}
+	s.isSpread = s.isSpread || route.SpreadClients
+	var members []*member
+	for _, entry := range route.Members {
+		m := &member{name: entry.Node, randomRank: rand.Uint64()}
+		if index := slices.IndexFunc(s.members, func(known *member) bool { return known.name == entry.Node }); index >= 0 {
+			m = s.members[index]
+		}
+		if order > 0 {
+			// A view change explains the earlier refusals.
+			m.avoidedUntil, s.refusalCount = 0, 0
+		}
+		members = append(members, m)
+	}
+	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
+	s.members = members
+	for _, entry := range route.Members {
+		s.updateAddress(entry)
+	}
+}
+
+func (s *memberSelector) getRank(m *member) uint64 {
+	if m.name == s.primary && !s.isSpread {
+		return 0
+	}
+	return m.randomRank
+}
+
+func (s *memberSelector) updateAddress(entry *wire.RouteMember) {
+	for _, m := range s.members {
+		if m.name == entry.Node && entry.Address != "" {
+			m.node = s.pool.getNode(entry.Address)
+		}
+	}
+}
+
+func (s *memberSelector) listNodes() []*node {
+	var nodes []*node
+	for _, m := range s.members {
+		if m.node != nil {
+			nodes = append(nodes, m.node)
+		}
+	}
+	return nodes
+}
+
+// findMember returns a placeholder if n is no member.
+func (s *memberSelector) findMember(n *node) *member {
+	for _, m := range s.members {
+		if m.node == n {
+			return m
+		}
+	}
+	return &member{node: n}
+}
+
+func (s *memberSelector) recordRefusal(n *node, now, minDelay time.Duration) {
+	m := s.findMember(n)
+	m.avoidedUntil = max(m.avoidedUntil, now+max(minDelay, computeBackoff(s.refusalCount, 5*time.Millisecond, 500*time.Millisecond)))
+	s.refusalCount++
+}
+
+// demoteMember prefers all other members for a while.
+func (s *memberSelector) demoteMember(n *node, now time.Duration) {
+	s.findMember(n).demotedUntil = now + demotionDuration
+}
+
+func (m *member) isUsable(now time.Duration) bool {
+	return m.node.isResponsive(now) && now >= m.avoidedUntil
+}
+
+// selectMember returns the most preferred usable member or nil, and starts to connect to a better one.
+func (s *memberSelector) selectMember(now time.Duration) *node {
+	members := s.members
+	if slices.ContainsFunc(members, func(m *member) bool { return m.demotedUntil > now }) {
+		members = slices.Clone(members)
+		slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(max(now, a.demotedUntil), max(now, b.demotedUntil)) })
+	}
+	mayConnect := true
+	for _, m := range members {
+		if m.node == nil {
+			continue
+		}
+		if m.isUsable(now) {
+			return m.node
+		}
+		if mayConnect {
+			m.node.connect(now)
+			mayConnect = !m.node.isConnecting() || now-m.node.connectStartTime >= connectStagger
+		}
+	}
+	return nil
+}

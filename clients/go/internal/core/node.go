@@ -1,0 +1,196 @@
+package core
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+const (
+	idlePingDelay = time.Second
+	pingTimeout   = 3 * time.Second
+	unusedTimeout = time.Minute
+	minLateDelay  = 20 * time.Millisecond
+)
+
+type responseHandler interface {
+	handleResponse(response *wire.Response)
+}
+
+type handlerFunc func(response *wire.Response)
+
+func (f handlerFunc) handleResponse(response *wire.Response) {
+	f(response)
+}
+
+// node is one address, and the client's current connection to it. When the connection fails, the handlers
+// of its requests are dropped without a call. Channels learn of that in onNodeChanged.
+type node struct {
+	pool    *Pool
+	address string
+	isReady bool
+	// Why the last connection has ended. nil while it works, and before the first has ended.
+	failure *Failure
+
+	connection       *connection
+	handlers         map[uint64]responseHandler
+	lastRequestID    uint64
+	livenessTimer    *time.Timer
+	connectStartTime time.Duration
+	nextConnectTime  time.Duration
+	failureCount     int
+	pingTime         time.Duration
+	roundTripTime    time.Duration
+}
+
+// connect starts to connect, unless the node has a connection or is in its backoff.
+func (n *node) connect(now time.Duration) {
+	if n.connection != nil || now < n.nextConnectTime || n.pool.isClosed {
+		return
+	}
+	c := &connection{node: n, hasOutput: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	n.connection, n.connectStartTime = c, now
+	hello := &wire.Hello{
+		ProtocolVersion: protocolVersion,
+		ClusterId:       n.pool.clusterID,
+		AccessToken:     n.pool.accessToken,
+		FeatureLevel:    featureLevel,
+	}
+	n.pool.startGoroutine(func() { c.run(hello) })
+}
+
+func (n *node) isConnecting() bool {
+	return n.connection != nil && !n.isReady
+}
+
+// addHandler returns a new request id. handler gets its responses until forgetRequest.
+func (n *node) addHandler(handler responseHandler) uint64 {
+	n.lastRequestID++
+	n.handlers[n.lastRequestID] = handler
+	return n.lastRequestID
+}
+
+func (n *node) forgetRequest(id uint64) {
+	delete(n.handlers, id)
+}
+
+func (n *node) sendRequest(request *wire.Request, handler responseHandler) uint64 {
+	request.Id = n.addHandler(handler)
+	n.sendMessage(request)
+	return request.Id
+}
+
+// sendMessage needs a request whose strings are valid UTF-8.
+func (n *node) sendMessage(request *wire.Request) {
+	if n.isReady {
+		c := n.connection
+		offset := c.beginFrame()
+		c.output, _ = proto.MarshalOptions{}.MarshalAppend(c.output, request)
+		c.endFrame(offset)
+	}
+}
+
+// getLateDelay returns the time after which a response counts as late.
+func (n *node) getLateDelay() time.Duration {
+	return max(minLateDelay, 3*n.roundTripTime)
+}
+
+func (n *node) getLastReceiveTime() time.Duration {
+	return time.Duration(n.connection.lastReceiveTime.Load())
+}
+
+// getPingAge returns the time since a ping after which no byte has arrived, or 0. The node must be ready.
+func (n *node) getPingAge(now time.Duration) time.Duration {
+	if n.pingTime <= n.getLastReceiveTime() {
+		return 0
+	}
+	return now - n.pingTime
+}
+
+func (n *node) isResponsive(now time.Duration) bool {
+	return n.isReady && n.getPingAge(now) < n.getLateDelay()
+}
+
+func (n *node) pingIfSilent(now, silence time.Duration) {
+	if !n.isReady || n.pingTime > n.getLastReceiveTime() || now-n.getLastReceiveTime() < silence {
+		return
+	}
+	n.pingTime = now
+	n.sendRequest(&wire.Request{Body: &wire.Request_Ping{Ping: &wire.Empty{}}}, handlerFunc(func(response *wire.Response) {
+		n.forgetRequest(response.Id)
+		// The limit keeps a pause of either process from hiding the node's next failure.
+		n.roundTripTime += (min(getTime()-now, n.getLateDelay()) - n.roundTripTime) / 4
+	}))
+}
+
+func (n *node) completeHandshake(reply *wire.HelloReply) {
+	pool, c := n.pool, n.connection
+	switch {
+	case reply.Failure != nil:
+		n.fail(newFailure(reply.Failure.Code, "%s", reply.Failure.Message))
+	case reply.ProtocolVersion != protocolVersion:
+		n.fail(newFailure(wire.FailureCode_HANDSHAKE_MISMATCH, "protocol_version=%d, expected %d", reply.ProtocolVersion, protocolVersion))
+	case pool.clusterID != 0 && reply.ClusterId != 0 && reply.ClusterId != pool.clusterID:
+		n.fail(newFailure(wire.FailureCode_HANDSHAKE_MISMATCH, "cluster_id=%016x, expected %016x", reply.ClusterId, pool.clusterID))
+	default:
+		pool.clusterID = max(pool.clusterID, reply.ClusterId)
+		n.isReady, n.failure = true, nil
+		n.livenessTimer = time.AfterFunc(idlePingDelay/2, func() { c.runIfCurrent(n.checkLiveness) })
+		n.notifyChannels()
+	}
+}
+
+func (n *node) checkLiveness() {
+	now := getTime()
+	n.livenessTimer.Reset(idlePingDelay / 2)
+	switch {
+	case n.getPingAge(now) > pingTimeout:
+		n.fail(newFailure(wire.FailureCode_UNAVAILABLE, "no response within %v", pingTimeout))
+	case len(n.handlers) > 0:
+		n.pingIfSilent(now, idlePingDelay)
+	case now-n.getLastReceiveTime() > unusedTimeout:
+		n.disconnect()
+	}
+}
+
+func (n *node) dispatchResponses(responses []*wire.Response) {
+	n.failureCount = 0
+	for _, response := range responses {
+		if handler := n.handlers[response.Id]; handler != nil {
+			handler.handleResponse(response)
+		} else if response.Id == 0 {
+			for _, channel := range n.pool.channels {
+				channel.onNotice(response)
+			}
+		}
+	}
+}
+
+func (n *node) disconnect() {
+	if n.connection != nil {
+		n.connection.cancel()
+	}
+	if n.livenessTimer != nil {
+		n.livenessTimer.Stop()
+	}
+	n.connection, n.isReady = nil, false
+	clear(n.handlers)
+}
+
+func (n *node) fail(failure *Failure) {
+	n.disconnect()
+	n.failure = newFailure(failure.Code, "node %s: %s", n.address, failure.Message)
+	n.nextConnectTime = getTime() + computeBackoff(n.failureCount, 50*time.Millisecond, 2*time.Second)
+	n.failureCount++
+	n.notifyChannels()
+}
+
+func (n *node) notifyChannels() {
+	for _, channel := range n.pool.channels {
+		channel.onNodeChanged(n)
+	}
+}

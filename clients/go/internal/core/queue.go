@@ -1,0 +1,150 @@
+package core
+
+import "time"
+
+const (
+	minWindow = 16
+	maxWindow = 1024
+	// maxInFlightBytes bounds the bytes that a renewal or a ping waits behind on its connection.
+	maxInFlightBytes = 1 << 20
+
+	// The time that a member which answers pings gets for a call follows recent long waits, within these limits.
+	minStallTimeout = 500 * time.Millisecond
+	maxStallTimeout = 30 * time.Second
+	stallMemory     = 30 * time.Second
+)
+
+// callQueue lists the unfinished calls of one kind in the order of their start, and limits how many are in flight.
+type callQueue struct {
+	first, last *Call
+	// All calls before this one are in flight. nil stands for the end.
+	cursor *Call
+
+	inFlightCount int
+	inFlightBytes int
+	window        int
+	pausedUntil   time.Duration
+	overloadCount int
+
+	// Since when the current member has owed this queue a response. The wait continues across calls that are
+	// abandoned, so that short timeouts do not hide a stall, but it excludes the time without an attempt in flight.
+	waitingSince time.Duration
+	idleSince    time.Duration
+	stallTimeout time.Duration
+	stallExpiry  time.Duration
+}
+
+func newCallQueue() callQueue {
+	return callQueue{window: maxWindow, waitingSince: never}
+}
+
+func (q *callQueue) addCall(call *Call) {
+	call.previous, call.next, call.isQueued = q.last, nil, true
+	if q.last == nil {
+		q.first = call
+	} else {
+		q.last.next = call
+	}
+	q.last = call
+	if q.cursor == nil {
+		q.cursor = call
+	}
+}
+
+func (q *callQueue) removeCall(call *Call) {
+	if q.cursor == call {
+		q.cursor = call.next
+	}
+	if call.previous == nil {
+		q.first = call.next
+	} else {
+		call.previous.next = call.next
+	}
+	if call.next == nil {
+		q.last = call.previous
+	} else {
+		call.next.previous = call.previous
+	}
+	call.previous, call.next, call.isQueued = nil, nil, false
+}
+
+func (q *callQueue) appendCalls(calls []*Call) []*Call {
+	for call := q.first; call != nil; call = call.next {
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+// findSendable returns the first call without an attempt if it may be sent now, or nil.
+func (q *callQueue) findSendable(now time.Duration) *Call {
+	if now < q.pausedUntil || q.inFlightCount >= q.window || q.inFlightBytes >= maxInFlightBytes {
+		return nil
+	}
+	for q.cursor != nil && q.cursor.node != nil {
+		q.cursor = q.cursor.next
+	}
+	return q.cursor
+}
+
+func (q *callQueue) recordAttemptStart(call *Call, now time.Duration) {
+	if q.inFlightCount == 0 && q.waitingSince != never {
+		q.waitingSince += max(0, now-q.idleSince)
+	}
+	q.inFlightCount++
+	q.inFlightBytes += len(call.body)
+	q.waitingSince = min(q.waitingSince, now)
+}
+
+func (q *callQueue) recordAttemptEnd(call *Call, now time.Duration) {
+	q.idleSince = now
+	q.inFlightCount--
+	q.inFlightBytes -= len(call.body)
+}
+
+func (q *callQueue) getWait(now time.Duration) time.Duration {
+	if q.inFlightCount == 0 {
+		return 0
+	}
+	return now - q.waitingSince
+}
+
+// isStalled reports whether the current member has answered no call of this queue for too long.
+func (q *callQueue) isStalled(now time.Duration) bool {
+	return q.getWait(now) > q.getStallTimeout(now)
+}
+
+// restartWait ends the wait at a response or a move. After a long wait, the next may be longer.
+func (q *callQueue) restartWait(now time.Duration) {
+	// A pause of this process at most doubles the timeout.
+	wait := min(now-q.waitingSince, q.getStallTimeout(now), maxStallTimeout/2)
+	if wait > minStallTimeout/2 {
+		q.stallTimeout = max(2*wait, q.getStallTimeout(now)/2)
+		q.stallExpiry = now + stallMemory
+	}
+	q.waitingSince = never
+	if q.inFlightCount > 0 {
+		q.waitingSince = now
+	}
+}
+
+func (q *callQueue) getStallTimeout(now time.Duration) time.Duration {
+	if now < q.stallExpiry {
+		return q.stallTimeout
+	}
+	return minStallTimeout
+}
+
+func (q *callQueue) recordResult() {
+	q.overloadCount = 0
+	q.window = min(maxWindow, q.window+1)
+}
+
+func (q *callQueue) recordOverload(now, minDelay time.Duration) {
+	// The refusals of one window count once.
+	if now >= q.pausedUntil {
+		q.pausedUntil = now + computeBackoff(q.overloadCount, 10*time.Millisecond, 500*time.Millisecond)
+		q.overloadCount++
+		q.window = max(minWindow, q.window/2)
+	}
+	q.pausedUntil = max(q.pausedUntil, now+minDelay)
+}

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func createWriteQueue(callCount int) (*writeQueue, []*Call) {
+	queue := &writeQueue{callQueue: newCallQueue(), clientID: 7}
+	for range callCount {
+		queue.addCall(&Call{})
+	}
+	return queue, queue.appendCalls(nil)
+}
+
+func sendWrite(queue *writeQueue) *Call {
+	call := queue.takeSendable(getTime())
+	if call != nil {
+		queue.recordAttemptStart(call, getTime())
+		call.node = &node{}
+	}
+	return call
+}
+
+func TestRequestNumberStaysWithinTheLimitAboveTheLowestPendingOne(t *testing.T) {
+	queue, calls := createWriteQueue(maxPendingWrites + 1)
+	sendWrite(queue)
+	for call := sendWrite(queue); call != nil; call = sendWrite(queue) {
+		queue.recordAttemptEnd(call, getTime())
+		queue.removeCall(call)
+	}
+	if queue.lastNumber != maxPendingWrites {
+		t.Fatalf("lastNumber=%d while number 1 is pending", queue.lastNumber)
+	}
+	queue.removeCall(calls[0])
+	if call := sendWrite(queue); call != calls[maxPendingWrites] || queue.getLowestPendingNumber() != maxPendingWrites+1 {
+		t.Errorf("sent %+v with lowest_pending_number=%d", call, queue.getLowestPendingNumber())
+	}
+}
+
+func TestUnsentWriteLeavesNoGap(t *testing.T) {
+	queue, calls := createWriteQueue(3)
+	sendWrite(queue)
+	queue.removeCall(calls[1])
+	if call := sendWrite(queue); call != calls[2] || call.number != 2 {
+		t.Errorf("sent %+v, expected the third call with number 2", call)
+	}
+}
+
+func TestEvictionKeepsOnlyWritesThatCannotHaveExecuted(t *testing.T) {
+	queue, calls := createWriteQueue(5)
+	for range 4 {
+		sendWrite(queue)
+	}
+	// The first is in flight, the second is refused, the third is in flight behind it, and the fourth has an earlier attempt.
+	calls[1].node, calls[3].isUnresolved = nil, true
+	if uncertain := queue.discardClientID(); !slices.Equal(uncertain, []*Call{calls[0], calls[3]}) {
+		t.Errorf("uncertain=%v of %v, expected the first and the fourth", uncertain, calls)
+	}
+}
+
+func TestStallCountsAcrossAbandonedCallsButNotBetweenThem(t *testing.T) {
+	queue, call, now := newCallQueue(), &Call{}, getTime()
+	queue.recordAttemptStart(call, now)
+	queue.recordAttemptEnd(call, now+300*time.Millisecond)
+	now += time.Minute
+	queue.recordAttemptStart(call, now)
+	if queue.isStalled(now+100*time.Millisecond) || !queue.isStalled(now+300*time.Millisecond) {
+		t.Errorf("wait=%v at the second attempt, expected 300ms", queue.getWait(now))
+	}
+}

@@ -1,0 +1,63 @@
+package viewstamp
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// callbackOrder keeps the callbacks of one worker for one shard from overlapping, across all sessions of a client.
+type callbackOrder struct {
+	mutex      sync.Mutex
+	unfinished map[shardKey][]*callbackSequence
+}
+
+type shardKey struct {
+	namespace, shardSet string
+	shard               int
+}
+
+// callbackSequence stands for the callbacks of one grant.
+type callbackSequence struct {
+	key        shardKey
+	membership *ShardMembership
+	// Closed when the callbacks have returned, or have been skipped.
+	finished chan struct{}
+}
+
+// addSequence returns a new sequence, and the unfinished ones that it must wait for.
+func (o *callbackOrder) addSequence(m *ShardMembership, shard int) (sequence *callbackSequence, predecessors []*callbackSequence) {
+	sequence = &callbackSequence{shardKey{m.lease.channel.Namespace, m.shardSet, shard}, m, make(chan struct{})}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, other := range o.unfinished[sequence.key] {
+		if other.membership.listener == m.listener || other.membership.workerName == m.workerName {
+			predecessors = append(predecessors, other)
+		}
+	}
+	if o.unfinished == nil {
+		o.unfinished = map[shardKey][]*callbackSequence{}
+	}
+	o.unfinished[sequence.key] = append(o.unfinished[sequence.key], sequence)
+	return sequence, predecessors
+}
+
+func (o *callbackOrder) finishSequence(sequence *callbackSequence) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	close(sequence.finished)
+	o.unfinished[sequence.key] = slices.DeleteFunc(o.unfinished[sequence.key], func(other *callbackSequence) bool { return other == sequence })
+	if len(o.unfinished[sequence.key]) == 0 {
+		delete(o.unfinished, sequence.key)
+	}
+}
+
+// waitForSequences returns false if ctx ends first.
+func waitForSequences(ctx context.Context, sequences []*callbackSequence) bool {
+	for _, sequence := range sequences {
+		if !waitForSignal(ctx, sequence.finished) {
+			return false
+		}
+	}
+	return true
+}

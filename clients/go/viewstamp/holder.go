@@ -1,0 +1,159 @@
+package viewstamp
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+// shardHolder runs OnAcquired and OnReleased for one grant, and resigns it. It has no goroutine between the two.
+type shardHolder struct {
+	membership *ShardMembership
+	shard      int
+	ownership  *Leadership
+	sequence   *callbackSequence
+	// True from the start of OnAcquired.
+	isStarted atomic.Bool
+	isOverdue atomic.Bool
+	// Closed once OnAcquired has returned or has been skipped. hasFailed is then final.
+	acquired  chan struct{}
+	hasFailed bool
+}
+
+// startHolder returns false if the worker is leaving.
+func (m *ShardMembership) startHolder(shard int, period *validityPeriod, token FencingToken) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isLeaving {
+		return false
+	}
+	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard)
+	h := &shardHolder{
+		membership: m,
+		shard:      shard,
+		ownership:  newLeadership(m.lease, period, token),
+		sequence:   sequence,
+		acquired:   make(chan struct{}),
+	}
+	m.holders[shard] = h
+	m.running.Add(1)
+	context.AfterFunc(h.ownership.ctx.Context, h.releaseShard)
+	go h.acquireShard(predecessors)
+	return true
+}
+
+func (h *shardHolder) isOwner() bool {
+	return h.isStarted.Load() && h.ownership.IsLeader()
+}
+
+func (h *shardHolder) acquireShard(predecessors []*callbackSequence) {
+	defer close(h.acquired)
+	m, ownership := h.membership, h.ownership
+	err := h.waitForPredecessors(predecessors)
+	if err == nil && ownership.IsLeader() {
+		h.isStarted.Store(true)
+		if m.listener.OnAcquired != nil {
+			err = m.listener.OnAcquired(ownership.Context(), h.shard, ownership.token)
+		}
+	}
+	if err != nil && ownership.IsLeader() {
+		m.lease.client.logger.Warn("viewstamp: the acquisition of a shard has failed", "shard", ownership.token.Election, "error", err)
+		h.hasFailed = true
+		ownership.lose(Resigned)
+	}
+}
+
+func (h *shardHolder) waitForPredecessors(predecessors []*callbackSequence) error {
+	if len(predecessors) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(h.ownership.Context(), h.membership.options.ReleaseTimeout)
+	defer cancel()
+	if !waitForSequences(ctx, predecessors) {
+		return errors.New("an earlier callback of the shard has not returned within the release timeout")
+	}
+	return nil
+}
+
+// releaseShard runs at the loss of the grant.
+func (h *shardHolder) releaseShard() {
+	m := h.membership
+	m.mutex.Lock()
+	if m.holders[h.shard] == h {
+		delete(m.holders, h.shard)
+	}
+	m.mutex.Unlock()
+	stopTimer := func() bool { return true }
+	if !m.options.DisableForcedRelease {
+		stopTimer = time.AfterFunc(m.options.ReleaseTimeout, h.resignOverdueShard).Stop
+	}
+	<-h.acquired
+	if h.isStarted.Load() && m.listener.OnReleased != nil {
+		m.listener.OnReleased(h.shard, h.ownership.token, h.getReleaseReason())
+	}
+	m.lease.client.callbackOrder.finishSequence(h.sequence)
+	if stopTimer() {
+		h.finishResignation(m.lease.startResignation(h.ownership.token, h.getResignReason()))
+	} else {
+		<-h.ownership.released
+		m.finishOverdueRelease()
+	}
+}
+
+// getReleaseReason accounts for a handoff that has become a loss while it waited for OnAcquired.
+func (h *shardHolder) getReleaseReason() LossReason {
+	switch reason := h.ownership.LossReason(); {
+	case !reason.IsHandoff():
+		return reason
+	case h.membership.lease.ctx.Err() != nil:
+		return SessionEnded
+	case h.isOverdue.Load() || !h.ownership.ctx.period.checkDeadline():
+		return DeadlinePassed
+	default:
+		return reason
+	}
+}
+
+func (h *shardHolder) getResignReason() wire.ShardResignReason {
+	switch reason := h.ownership.LossReason(); {
+	case h.hasFailed:
+		return wire.ShardResignReason_SHARD_RESIGN_REASON_ACQUIRE_FAILED
+	case reason == DeadlinePassed:
+		return wire.ShardResignReason_SHARD_RESIGN_REASON_DEADLINE_PASSED
+	case reason == Resigned && len(h.ownership.resignRequested) > 0:
+		return wire.ShardResignReason_SHARD_RESIGN_REASON_DECLINED
+	default:
+		return wire.ShardResignReason_SHARD_RESIGN_REASON_UNSPECIFIED
+	}
+}
+
+func (h *shardHolder) resignOverdueShard() {
+	m := h.membership
+	h.isOverdue.Store(true)
+	m.lease.client.logger.Warn("viewstamp: the release of a shard has timed out", "shard", h.ownership.token.Election)
+	// The mutex orders this resignation and finishOverdueRelease of other shards.
+	m.mutex.Lock()
+	m.overdueCount++
+	resignation := m.lease.startResignation(h.ownership.token, wire.ShardResignReason_SHARD_RESIGN_REASON_RELEASE_TIMED_OUT)
+	m.mutex.Unlock()
+	h.finishResignation(resignation)
+}
+
+func (h *shardHolder) finishResignation(resignation sessionCommand) {
+	h.membership.running.Done()
+	resignation.waitForRelease()
+	close(h.ownership.released)
+}
+
+// finishOverdueRelease asks for shards again once all callbacks that have timed out have returned.
+func (m *ShardMembership) finishOverdueRelease() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.overdueCount--; m.overdueCount == 0 && !m.isLeaving {
+		request := &wire.ClearStuckMemberRequest{ShardSet: m.shardSet, Session: m.lease.reference}
+		go m.lease.startCommand(&wire.Command{Body: &wire.Command_ClearStuckMember{ClearStuckMember: request}}).waitForRelease()
+	}
+}

@@ -1,0 +1,225 @@
+package viewstamp
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/clock"
+	"viewstamp.io/viewstamp.git/clients/go/internal/core"
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+const (
+	// Timers do not count a suspension of the host, so no sleep until a deadline is longer than this.
+	maxSleep          = 250 * time.Millisecond
+	renewalRetryDelay = 50 * time.Millisecond
+)
+
+// validityPeriod lasts while the renewals extend its deadline in time. Each grant belongs to one period,
+// so a grant that was held when the deadline passed stays lost after a later renewal.
+type validityPeriod struct {
+	// The parent of the grants' contexts. Its cause is a LossReason.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// A result of clock.Now.
+	deadline  atomic.Int64
+	isExpired atomic.Bool
+	// Closed when a renewal has started the next period.
+	superseded chan struct{}
+}
+
+// checkDeadline reads the clock, and returns false after it has cancelled the period's grants.
+// It takes no lock of the client, because contexts call it.
+func (p *validityPeriod) checkDeadline() bool {
+	if int64(clock.Now()) < p.deadline.Load() && !p.isExpired.Load() {
+		return true
+	}
+	p.isExpired.Store(true)
+	p.cancel(DeadlinePassed)
+	return false
+}
+
+func (p *validityPeriod) isValid() bool {
+	return p.checkDeadline() && p.ctx.Err() == nil
+}
+
+// lease renews one session, keeps its leadership deadline, and sends its commands.
+type lease struct {
+	client    *Client
+	channel   *core.Channel
+	group     *core.Group
+	reference *wire.SessionRef
+	ttl       time.Duration
+	period    atomic.Pointer[validityPeriod]
+
+	// The parent of all periods. Its cause is a LossReason.
+	grantsCtx    context.Context
+	cancelGrants context.CancelCauseFunc
+	// Done once the session has ended locally. Its cause is an *Error that matches ErrSessionEnded.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// newLease takes the time before the first send of the session's opening.
+func newLease(client *Client, channel *core.Channel, group *core.Group, info *wire.SessionInfo, sendTime time.Duration) *lease {
+	l := &lease{
+		client:    client,
+		channel:   channel,
+		group:     group,
+		reference: &wire.SessionRef{SessionId: info.GetSessionId(), Generation: info.GetGeneration()},
+		ttl:       time.Duration(info.GetTtlMillis()) * time.Millisecond,
+	}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.grantsCtx, l.cancelGrants = context.WithCancelCause(context.Background())
+	l.extendDeadline(sendTime)
+	return l
+}
+
+// getDriftMargin returns the part of the TTL that is reserved for clock drift and for stopping work.
+func (l *lease) getDriftMargin() time.Duration {
+	return l.ttl / 10
+}
+
+// extendDeadline checks the old deadline first, which may have passed unnoticed, as in a paused process.
+func (l *lease) extendDeadline(sendTime time.Duration) {
+	deadline, current := int64(sendTime+l.ttl-l.getDriftMargin()), l.period.Load()
+	if current != nil && current.checkDeadline() {
+		current.deadline.Store(deadline)
+		return
+	}
+	next := &validityPeriod{superseded: make(chan struct{})}
+	next.ctx, next.cancel = context.WithCancelCause(l.grantsCtx)
+	next.deadline.Store(deadline)
+	l.period.Store(next)
+	if current != nil {
+		close(current.superseded)
+	}
+}
+
+// end ends the session locally, and stops its renewals. It takes no lock of the client.
+func (l *lease) end(reason string) {
+	l.period.Load().checkDeadline()
+	l.cancelGrants(SessionEnded)
+	l.cancel(l.createEndedError(reason))
+}
+
+func (l *lease) createEndedError(reason string) error {
+	return newError(wire.FailureCode_SESSION_NOT_FOUND, "session %d has ended: %s", l.reference.SessionId, reason)
+}
+
+// sleepUntil returns false if the session ends first.
+func (l *lease) sleepUntil(endTime time.Duration) bool {
+	for l.ctx.Err() == nil {
+		remaining := endTime - clock.Now()
+		if remaining <= 0 {
+			return true
+		}
+		select {
+		case <-time.After(min(remaining, maxSleep)):
+		case <-l.ctx.Done():
+		case <-l.group.Context.Done():
+			l.end(context.Cause(l.group.Context).Error())
+		}
+	}
+	return false
+}
+
+// watchDeadline cancels the grants at the deadline, also if the application does not check them.
+func (l *lease) watchDeadline() {
+	for period := l.period.Load(); l.sleepUntil(time.Duration(period.deadline.Load())); period = l.period.Load() {
+		if !period.checkDeadline() {
+			waitForSignal(l.ctx, period.superseded)
+		}
+	}
+}
+
+func (l *lease) renewPeriodically(sendTime time.Duration) {
+	for l.sleepUntil(sendTime + l.ttl/3) {
+		sendTime = l.renewSession()
+	}
+}
+
+// renewSession returns the time before the first send of the renewal that was acknowledged.
+func (l *lease) renewSession() time.Duration {
+	for startTime := clock.Now(); ; {
+		sendTime := clock.Now()
+		request := &wire.RenewSessionsRequest{
+			Sessions:    []*wire.SessionRef{l.reference},
+			DelayMillis: uint32(min((sendTime - startTime).Milliseconds(), math.MaxInt32)),
+		}
+		// An acknowledgement is worth less the older its send, so a late renewal is replaced.
+		options := core.CallOptions{Timeout: l.ttl / 2, Group: l.group}
+		response, failure := l.channel.StartRead(l.ctx, &wire.Request{Body: &wire.Request_RenewSessions{RenewSessions: request}}, options).Wait()
+		if ttls := response.GetRenewSessions().GetTtlMillis(); len(ttls) > 0 && ttls[0] > 0 {
+			l.extendDeadline(sendTime)
+			return sendTime
+		}
+		if failure == nil {
+			l.end("it has expired or was revoked")
+		}
+		if !l.sleepUntil(clock.Now() + renewalRetryDelay) {
+			return sendTime
+		}
+	}
+}
+
+// sessionCommand is an idempotent command, which has no timeout and is repeated after an unknown outcome.
+type sessionCommand struct {
+	lease   *lease
+	command *wire.Command
+	call    *core.Call
+}
+
+// startCommand queues command behind the client's earlier writes.
+func (l *lease) startCommand(command *wire.Command) sessionCommand {
+	return sessionCommand{l, command, l.channel.StartWrite(l.ctx, command, core.CallOptions{Group: l.group})}
+}
+
+// waitForResult returns an error only if the command has had no effect, or the session has ended.
+func (c sessionCommand) waitForResult() (*wire.CommandResult, error) {
+	for l, isRepetition := c.lease, false; ; isRepetition = true {
+		response, failure := c.call.Wait()
+		switch err := convertFailure(failure); {
+		case err == nil:
+			return response.GetWrite(), nil
+		case l.ctx.Err() != nil:
+		case errors.Is(err, ErrOutcomeUnknown):
+			c = l.startCommand(c.command)
+			continue
+		case isRepetition || errors.Is(err, ErrSessionEnded) || errors.Is(err, ErrNamespaceNotFound):
+			l.end(failure.Message)
+		default:
+			return nil, err
+		}
+		return nil, context.Cause(l.ctx)
+	}
+}
+
+// waitForRelease returns the revision of a command that releases grants, or 0 if the session has ended instead.
+func (c sessionCommand) waitForRelease() int64 {
+	result, err := c.waitForResult()
+	if err != nil {
+		// Further renewals would keep grants that nobody uses.
+		c.lease.end("a release was refused: " + err.Error())
+	}
+	return result.GetRevision()
+}
+
+// startResignation must follow the cancellation of the grant. With token 0 it ends the election's candidacy or grant.
+func (l *lease) startResignation(token FencingToken, reason wire.ShardResignReason) sessionCommand {
+	request := &wire.ResignRequest{Election: token.Election, Session: l.reference, Token: token.Token, Reason: reason}
+	return l.startCommand(&wire.Command{Body: &wire.Command_Resign{Resign: request}})
+}
+
+// waitForConfirmation waits for signal, for at most the client's timeout. The client continues the action after an error.
+func (l *lease) waitForConfirmation(ctx context.Context, signal <-chan struct{}, action string) error {
+	ctx, cancel := l.client.applyTimeout(ctx)
+	defer cancel()
+	if waitForSignal(ctx, signal) {
+		return nil
+	}
+	return newError(wire.FailureCode_OUTCOME_UNKNOWN, "%s is unconfirmed: %w: %s", action, ctx.Err(), l.channel.DescribeProblem())
+}

@@ -1,0 +1,254 @@
+package viewstamp
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+// ShardMembership is a worker in a shard set, from its join to its confirmed leave.
+type ShardMembership struct {
+	lease      *lease
+	shardSet   string
+	workerName string
+	listener   *ShardListener
+	options    ShardOptions
+
+	// Closed at the join's result, with joinError.
+	joined    chan struct{}
+	joinError error
+	// Done once the leave has started, or the session has ended.
+	activeCtx    context.Context
+	cancelActive context.CancelFunc
+	// Counts the shards whose callbacks are neither finished nor overdue. It grows only before the leave.
+	running sync.WaitGroup
+	// Closed once the leave has started and running is 0, here and in the session's earlier memberships of the set.
+	stopped            chan struct{}
+	predecessorStopped <-chan struct{}
+	// Closed once the cluster has confirmed the leave, or the session has ended.
+	left chan struct{}
+	// Tokens up to this revision belong to earlier memberships of the session. Once left is closed, that includes this one.
+	tokenFloor int64
+
+	// The stream of grants takes updateMutex under the mutex of package core, so no call of that package may hold it.
+	updateMutex sync.Mutex
+	updates     []*wire.GrantsUpdate
+	hasUpdates  chan struct{}
+
+	mutex        sync.RWMutex
+	holders      map[int]*shardHolder
+	isLeaving    bool
+	isReplaced   bool
+	leaveStart   *sessionCommand
+	overdueCount int
+}
+
+// JoinShardSet joins a set as the worker workerName, and creates the set if it does not exist.
+// Callbacks may precede the return. After an error, the client leaves the set again.
+func (s *Session) JoinShardSet(
+	ctx context.Context, shardSet string, shardCount int, workerName string, listener *ShardListener, options ShardOptions,
+) (*ShardMembership, error) {
+	options.applyDefaults()
+	if err := cmp.Or(checkRange("shardCount", shardCount, 1, MaxShardCount), options.check()); err != nil {
+		return nil, err
+	}
+	m := &ShardMembership{
+		lease:      s.lease,
+		shardSet:   shardSet,
+		workerName: workerName,
+		listener:   cmp.Or(listener, &ShardListener{}),
+		options:    options,
+		joined:     make(chan struct{}),
+		stopped:    make(chan struct{}),
+		left:       make(chan struct{}),
+		hasUpdates: make(chan struct{}, 1),
+		holders:    map[int]*shardHolder{},
+	}
+	request := options.encode()
+	request.ShardSet, request.ShardCount, request.Session, request.Value = shardSet, uint32(shardCount), s.lease.reference, []byte(workerName)
+	if err := s.startMembership(m, request); err != nil {
+		return nil, err
+	}
+	err := s.lease.waitForConfirmation(ctx, m.joined, fmt.Sprintf("the join of shard set %q", shardSet))
+	if err == nil {
+		err = m.joinError
+	}
+	if err != nil {
+		m.startLeave(Resigned)
+		return nil, err
+	}
+	return m, nil
+}
+
+func (s *Session) startMembership(m *ShardMembership, request *wire.JoinShardSetRequest) error {
+	s.openGrantStream()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	predecessor := s.memberships[m.shardSet]
+	if predecessor != nil {
+		if predecessor.activeCtx.Err() == nil {
+			return newError(wire.FailureCode_ALREADY_EXISTS, "session %d is already a member of shard set %q", s.ID(), m.shardSet)
+		}
+		m.predecessorStopped = predecessor.stopped
+	}
+	m.activeCtx, m.cancelActive = context.WithCancel(s.lease.ctx)
+	s.memberships[m.shardSet] = m
+	s.updateReceivers[m] = struct{}{}
+	go func() {
+		if predecessor != nil {
+			<-predecessor.left
+			m.tokenFloor = predecessor.tokenFloor
+		}
+		m.run(request)
+		s.mutex.Lock()
+		delete(s.updateReceivers, m)
+		s.mutex.Unlock()
+		if m.IsReplaced() && m.listener.OnReplaced != nil {
+			m.listener.OnReplaced()
+		}
+	}()
+	return nil
+}
+
+// GetOwnership returns the grant of shard if it is valid now and its OnAcquired has started, and otherwise nil.
+func (m *ShardMembership) GetOwnership(shard int) *Leadership {
+	m.mutex.RLock()
+	holder := m.holders[shard]
+	m.mutex.RUnlock()
+	if holder == nil || !holder.isOwner() {
+		return nil
+	}
+	return holder.ownership
+}
+
+// IsOwner reports whether GetOwnership returns a grant. Check it before each step of work.
+func (m *ShardMembership) IsOwner(shard int) bool {
+	return m.GetOwnership(shard) != nil
+}
+
+// GetOwnedShards returns the shards for which IsOwner is true, in ascending order.
+func (m *ShardMembership) GetOwnedShards() []int {
+	var shards []int
+	m.mutex.RLock()
+	for shard, holder := range m.holders {
+		if holder.isOwner() {
+			shards = append(shards, shard)
+		}
+	}
+	m.mutex.RUnlock()
+	slices.Sort(shards)
+	return shards
+}
+
+// IsReplaced reports whether a later process has taken over the instance id. This process should then exit.
+func (m *ShardMembership) IsReplaced() bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.isReplaced
+}
+
+// Done returns a channel that is closed once the worker has left the set: after Leave, a replacement or the end of the session.
+func (m *ShardMembership) Done() <-chan struct{} {
+	return m.left
+}
+
+// Leave releases all shards, each of which moves when its callbacks have returned, and leaves the set.
+// The client's timeout starts after the callbacks. After an error the leave continues.
+func (m *ShardMembership) Leave(ctx context.Context) error {
+	m.startLeave(Resigned)
+	waitForSignal(ctx, m.stopped)
+	return m.lease.waitForConfirmation(ctx, m.left, fmt.Sprintf("the leave of shard set %q", m.shardSet))
+}
+
+func (m *ShardMembership) addUpdate(update *wire.GrantsUpdate) {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	m.updates = append(m.updates, update)
+	notify(m.hasUpdates)
+}
+
+func (m *ShardMembership) takeUpdates() []*wire.GrantsUpdate {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	updates := m.updates
+	m.updates = nil
+	return updates
+}
+
+func (m *ShardMembership) run(request *wire.JoinShardSetRequest) {
+	defer close(m.left)
+	info, err := m.executeJoin(request)
+	if info == nil {
+		if hasCode(err, wire.FailureCode_INSTANCE_REPLACED) {
+			m.startLeave(ReleaseRequested)
+		} else {
+			m.joinError = err
+			m.startLeave(Resigned)
+		}
+		close(m.joined)
+		return
+	}
+	close(m.joined)
+	newGrantReceiver(m, info.MemberId).receiveUntilStopped()
+	// A repetition of the leave's start must not follow the leave, where it could end a later membership.
+	if m.leaveStart != nil {
+		m.leaveStart.waitForRelease()
+	}
+	command := &wire.Command{Body: &wire.Command_LeaveShardSet{LeaveShardSet: m.createLeaveRequest()}}
+	m.tokenFloor = m.lease.startCommand(command).waitForRelease()
+}
+
+func (m *ShardMembership) executeJoin(request *wire.JoinShardSetRequest) (*wire.ShardMembershipInfo, error) {
+	if m.activeCtx.Err() != nil {
+		return nil, cmp.Or(context.Cause(m.lease.ctx), m.lease.createEndedError(closeReason))
+	}
+	if request.InstanceId != "" {
+		return m.lease.client.getProcessRecord(request.InstanceId, m.lease).executeJoin(m.activeCtx, m.lease, request)
+	}
+	return sendJoin(m.lease, request)
+}
+
+func sendJoin(lease *lease, request *wire.JoinShardSetRequest) (*wire.ShardMembershipInfo, error) {
+	result, err := lease.startCommand(&wire.Command{Body: &wire.Command_JoinShardSet{JoinShardSet: request}}).waitForResult()
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(result.GetMembership(), &wire.ShardMembershipInfo{}), nil
+}
+
+func (m *ShardMembership) createLeaveRequest() *wire.LeaveShardSetRequest {
+	return &wire.LeaveShardSetRequest{ShardSet: m.shardSet, Session: m.lease.reference}
+}
+
+// startLeave cancels all grants with reason, which is ReleaseRequested after a replacement. Only its first call has an effect.
+func (m *ShardMembership) startLeave(reason LossReason) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isLeaving {
+		return
+	}
+	m.isLeaving, m.isReplaced = true, reason == ReleaseRequested
+	m.cancelActive()
+	if len(m.holders) > 0 && !m.isReplaced {
+		// This precedes the resignations, so that no shard returns to this member.
+		command := m.lease.startCommand(&wire.Command{Body: &wire.Command_StartLeavingShardSet{StartLeavingShardSet: m.createLeaveRequest()}})
+		m.leaveStart = &command
+	}
+	for _, holder := range m.holders {
+		holder.ownership.lose(reason)
+	}
+	go func() {
+		if m.predecessorStopped != nil {
+			<-m.predecessorStopped
+		}
+		m.running.Wait()
+		close(m.stopped)
+	}()
+}

@@ -1,0 +1,189 @@
+package viewstamp
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/clock"
+	"viewstamp.io/viewstamp.git/clients/go/internal/core"
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+const closeReason = "it was closed"
+
+// Session is a lease that owns ephemeral keys and grants. The client renews it until its close, also through
+// an outage of the cluster.
+type Session struct {
+	lease *lease
+	// Closed once the close has finished, with closeError as its result.
+	closed     chan struct{}
+	closeError error
+	closeOnce  sync.Once
+
+	grantStreamOnce sync.Once
+	grantStream     *core.Call
+
+	// The stream of grants takes this mutex under that of package core, so no call of that package may hold it.
+	mutex       sync.Mutex
+	isClosing   bool
+	candidacies map[string]*candidacy
+	// The latest membership in each set.
+	memberships map[string]*ShardMembership
+	// The memberships that have not left, which may include the predecessor of the latest.
+	updateReceivers map[*ShardMembership]struct{}
+}
+
+// OpenSession opens a session. ttl is at least 500 ms, and at most 60 s for elections and shard sets.
+func (n *Namespace) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
+	request := &wire.OpenSessionRequest{TtlMillis: ttl.Milliseconds()}
+	// A retry may return the result of the first attempt, so the TTL counts from before that.
+	sendTime := clock.Now()
+	call := n.channel.StartWrite(ctx, &wire.Command{Body: &wire.Command_OpenSession{OpenSession: request}}, n.createOptions())
+	response, failure := call.Wait()
+	if failure != nil {
+		return nil, convertFailure(failure)
+	}
+	s := &Session{
+		lease:           newLease(n.client, n.channel, call.Group, response.GetWrite().GetSession(), sendTime),
+		closed:          make(chan struct{}),
+		candidacies:     map[string]*candidacy{},
+		memberships:     map[string]*ShardMembership{},
+		updateReceivers: map[*ShardMembership]struct{}{},
+	}
+	if err := n.client.addSession(s); err != nil {
+		return nil, err
+	}
+	go s.lease.watchDeadline()
+	go func() {
+		s.lease.renewPeriodically(sendTime)
+		s.startClose()
+	}()
+	return s, nil
+}
+
+// ID returns the session's id, which is unique in its namespace.
+func (s *Session) ID() int64 {
+	return s.lease.reference.SessionId
+}
+
+// TTL returns the time after its last renewal at which the session expires.
+func (s *Session) TTL() time.Duration {
+	return s.lease.ttl
+}
+
+// Done returns a channel that is closed once the session is known to have ended. Open another one then.
+func (s *Session) Done() <-chan struct{} {
+	return s.lease.ctx.Done()
+}
+
+// Err returns nil until Done is closed, and then an error that matches [ErrSessionEnded] and names the cause.
+func (s *Session) Err() error {
+	return context.Cause(s.lease.ctx)
+}
+
+// Close resigns the session's leaderships and leaves its shard sets, waits for the shard callbacks,
+// and ends the session, so that its successors start at once. If ctx ends first, the close continues.
+// If the cluster does not confirm the close within the client's timeout, the session expires.
+func (s *Session) Close(ctx context.Context) error {
+	s.startClose()
+	if !waitForSignal(ctx, s.closed) {
+		return newError(wire.FailureCode_OUTCOME_UNKNOWN, "the close of session %d continues: %w", s.ID(), ctx.Err())
+	}
+	return s.closeError
+}
+
+// checkOpen needs the mutex.
+func (s *Session) checkOpen() error {
+	if s.isClosing && s.Err() == nil {
+		return s.lease.createEndedError(closeReason)
+	}
+	return s.Err()
+}
+
+// startClose also runs when the session has ended otherwise, so that a close of the client waits for its callbacks.
+func (s *Session) startClose() {
+	s.closeOnce.Do(func() {
+		s.mutex.Lock()
+		s.isClosing = true
+		candidacies, memberships := slices.Collect(maps.Values(s.candidacies)), slices.Collect(maps.Values(s.memberships))
+		s.mutex.Unlock()
+		if err := s.Err(); err != nil {
+			s.lease.client.logger.Warn(err.Error())
+		}
+		for _, c := range candidacies {
+			c.withdraw(s.lease.createEndedError(closeReason))
+		}
+		for _, m := range memberships {
+			m.startLeave(Resigned)
+		}
+		go s.finishClose(memberships)
+	})
+}
+
+func (s *Session) finishClose(memberships []*ShardMembership) {
+	l := s.lease
+	for _, m := range memberships {
+		<-m.stopped
+	}
+	// The command grants the successors at once, so no grant may be valid from here on.
+	l.cancelGrants(Resigned)
+	command := &wire.Command{Body: &wire.Command_CloseSession{CloseSession: l.reference}}
+	_, failure := l.channel.StartWrite(l.ctx, command, core.CallOptions{Timeout: l.client.timeout, Group: l.group}).Wait()
+	if err := convertFailure(failure); l.ctx.Err() == nil && !errors.Is(err, ErrSessionEnded) && !errors.Is(err, ErrNamespaceNotFound) {
+		s.closeError = err
+	}
+	l.end(closeReason)
+	s.grantStreamOnce.Do(func() {})
+	if s.grantStream != nil {
+		l.channel.CloseStream(s.grantStream)
+	}
+	l.client.removeSession(s)
+	close(s.closed)
+}
+
+func (s *Session) openGrantStream() {
+	s.grantStreamOnce.Do(func() {
+		l := s.lease
+		dispatcher := &grantDispatcher{s, &wire.WatchGrantsRequest{Session: l.reference}}
+		request := &wire.Request{Body: &wire.Request_WatchGrants{WatchGrants: dispatcher.request}}
+		s.grantStream = l.channel.StartStream(l.ctx, request, core.CallOptions{Group: l.group}, dispatcher)
+	})
+}
+
+// grantDispatcher passes the updates of a session's stream of grants to its candidacies and memberships.
+type grantDispatcher struct {
+	session *Session
+	request *wire.WatchGrantsRequest
+}
+
+func (d *grantDispatcher) HandleResponse(response *wire.Response, _ bool) bool {
+	s, update := d.session, response.GetWatchGrants()
+	d.request.ResumeRevision = update.GetResumeRevision()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, grant := range update.GetGrants() {
+		if grant.Kind == wire.Grant_ELECTION && s.candidacies[grant.Election] != nil {
+			s.candidacies[grant.Election].onGrant(grant.Token)
+		}
+	}
+	for m := range s.updateReceivers {
+		m.addUpdate(update)
+	}
+	return true
+}
+
+// HandleFailure ends the session, which would otherwise keep grants that it does not know of.
+func (d *grantDispatcher) HandleFailure(failure *core.Failure) {
+	s := d.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosing && failure.Code == wire.FailureCode_SESSION_NOT_FOUND {
+		s.lease.end(closeReason)
+	} else {
+		s.lease.end(failure.Message)
+	}
+}
