@@ -35,6 +35,7 @@ type command struct {
 	ExpectedRevision int64     `json:"expected_revision,string"`
 	ModRevision      int64     `json:"mod_revision,string"`
 	StartRevision    int64     `json:"start_revision,string"`
+	Delta            int64     `json:"delta,string"`
 	Conditions       []command `json:"conditions"`
 	Then             []command `json:"then"`
 	Otherwise        []command `json:"otherwise"`
@@ -85,6 +86,8 @@ func decodeOperations(steps []command) []viewstamp.Operation {
 			operations = append(operations, viewstamp.OpPut(step.Key, step.getValue()))
 		case "delete":
 			operations = append(operations, viewstamp.OpDelete(step.getRange()))
+		case "increment":
+			operations = append(operations, viewstamp.OpIncrement(step.Key, step.Delta))
 		default:
 			operations = append(operations, viewstamp.OpGet(step.getRange()))
 		}
@@ -148,7 +151,11 @@ func encodeOptionalEntry(entry *viewstamp.Entry) []object {
 func encodeTransactionResult(result viewstamp.TransactionResult) object {
 	steps := []object{}
 	for _, step := range result.Results {
-		steps = append(steps, object{"entries": encodeEntries(step.Entries), "deleted_count": step.DeletedCount})
+		steps = append(steps, object{
+			"entries":           encodeEntries(step.Entries),
+			"deleted_count":     step.DeletedCount,
+			"incremented_value": step.IncrementedValue,
+		})
 	}
 	return object{"succeeded": result.Succeeded, "revision": result.Revision, "results": steps}
 }

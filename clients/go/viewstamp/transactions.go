@@ -70,6 +70,13 @@ func OpDelete(keys KeyRange) Operation {
 	return Operation{&wire.TxnOperation{Body: &wire.TxnOperation_DeleteRange{DeleteRange: keys.encodeDeletion()}}}
 }
 
+// OpIncrement adds delta to the value of key, a decimal integer of 64 bits. An absent key counts as 0, and an existing one
+// keeps its session. Any other value, or an overflow, fails the transaction with [ErrFailedPrecondition].
+func OpIncrement(key string, delta int64) Operation {
+	request := &wire.IncrementRequest{Key: []byte(key), Delta: delta}
+	return Operation{&wire.TxnOperation{Body: &wire.TxnOperation_Increment{Increment: request}}}
+}
+
 func encodePutStep(key, value []byte, sessionID int64) *wire.TxnOperation {
 	return &wire.TxnOperation{Body: &wire.TxnOperation_Put{Put: &wire.PutRequest{Key: key, Value: value, SessionId: sessionID}}}
 }
@@ -89,6 +96,8 @@ type OperationResult struct {
 	Entries []Entry
 	// DeletedCount is the result of [OpDelete].
 	DeletedCount int64
+	// IncrementedValue is the result of [OpIncrement].
+	IncrementedValue int64
 }
 
 func (t Transaction) isReadOnly() bool {
@@ -124,8 +133,9 @@ func decodeTransactionResult(response *wire.Response) TransactionResult {
 	result := TransactionResult{Succeeded: txn.GetSucceeded(), Revision: revision}
 	for _, step := range txn.GetResults() {
 		result.Results = append(result.Results, OperationResult{
-			Entries:      decodeEntries(step.GetRange()),
-			DeletedCount: step.GetDeleteRange().GetDeletedCount(),
+			Entries:          decodeEntries(step.GetRange()),
+			DeletedCount:     step.GetDeleteRange().GetDeletedCount(),
+			IncrementedValue: step.GetIncrement().GetValue(),
 		})
 	}
 	return result
