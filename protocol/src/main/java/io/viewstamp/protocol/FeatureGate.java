@@ -12,6 +12,9 @@ public final class FeatureGate {
         if (command.hasTxn() && TxnOperations.containsOperation(command.getTxn(), TxnOperation::hasIncrement)) {
             return FeatureLevel.INCREMENTS;
         }
+        if (command.hasReportPreparations() || command.getManageShardSet().hasConfigure()) {
+            return FeatureLevel.SHARD_PREPARATIONS;
+        }
         if (command.hasSetLockWait() || command.getActivate().hasLockWait()) {
             return FeatureLevel.STATED_LOCK_WAIT;
         }

@@ -99,6 +99,9 @@ public final class FeatureLevel {
     /** A shard set whose workers hash keys keeps its count while it has members or grants. */
     public static final int KEY_HASHING = 4;
 
+    /** Members prepare shards and have a zone and a version, and a set has settings. */
+    public static final int SHARD_PREPARATIONS = 4;
+
     /** The progress of reservation timers is logged, so a view change does not restart them. */
     public static final int TIMER_PROGRESS = 3;
 

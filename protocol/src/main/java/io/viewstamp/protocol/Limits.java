@@ -27,6 +27,16 @@ public final class Limits {
     /** The limit of a shard set member's rejoin timeout and of its release timeout. */
     public static final long MAX_SHARD_TIMEOUT_MILLIS = 24 * 60 * 60 * 1000;
 
+    public static final long DEFAULT_PREPARATION_TIMEOUT_MILLIS = 60_000;
+
+    /** Ends within the default grace period of Kubernetes, which is 30 s. */
+    public static final long DEFAULT_LEAVE_TIMEOUT_MILLIS = 20_000;
+
+    public static final int MAX_STANDBY_COUNT = 4;
+
+    /** Of a worker's zone, and of its version. */
+    public static final int MAX_WORKER_LABEL_CHARS = 256;
+
     public static final long DEFAULT_RELEASE_TIMEOUT_MILLIS = 30_000;
 
     /** A deletion waits for locks for at most this long. It leaves a longer wait to the next group of the name. */

@@ -175,7 +175,7 @@ public final class LogExecutor {
                 state.replayCost.chargeScan(state.shardSets.timers.getRunningCount());
                 state.shardSets.timers.applyProgress(entry.getTimerProgress());
             }
-            case SHARD_PLAN -> state.shardSets.applyPlan(entry.getShardPlan());
+            case SHARD_PLAN -> state.shardSets.applyPlan(entry.getShardPlan(), opNumber);
             case ADVANCE_REVISION -> state.keys.commit(true);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > state.keys.getCompactRevision()) {

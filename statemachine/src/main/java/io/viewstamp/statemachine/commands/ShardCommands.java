@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.commands;
 
+import io.viewstamp.protocol.ReportPreparationsRequest;
+
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -28,6 +30,7 @@ final class ShardCommands implements CommandHandler {
                 Command.BodyCase.LEAVE_SHARD_SET,
                 Command.BodyCase.START_LEAVING_SHARD_SET,
                 Command.BodyCase.CLEAR_STUCK_MEMBER,
+                Command.BodyCase.REPORT_PREPARATIONS,
                 Command.BodyCase.MANAGE_SHARD_SET);
     }
 
@@ -57,6 +60,7 @@ final class ShardCommands implements CommandHandler {
                         command.getStartLeavingShardSet().getShardSet());
             case CLEAR_STUCK_MEMBER ->
                 ShardRequestValidator.validateName(command.getClearStuckMember().getShardSet());
+            case REPORT_PREPARATIONS -> ShardRequestValidator.validateReport(command.getReportPreparations());
             case MANAGE_SHARD_SET -> ShardRequestValidator.validateOperation(command.getManageShardSet());
             default -> throw CommandHandler.newForeignCommandException(command);
         }
@@ -93,6 +97,11 @@ final class ShardCommands implements CommandHandler {
                 ClearStuckMemberRequest request = command.getClearStuckMember();
                 state.shardSets.clearStuckMember(
                         request.getShardSet(), state.sessions.getSession(request.getSession()));
+            }
+            case REPORT_PREPARATIONS -> {
+                ReportPreparationsRequest request = command.getReportPreparations();
+                state.shardSets.reportPreparations(
+                        request, state.sessions.getSession(request.getSession()), execution.getOpNumber());
             }
             case MANAGE_SHARD_SET ->
                 execution.revokeSessions(() -> state.shardSets.manage(command.getManageShardSet()), DeletionGuard.NONE);

@@ -80,6 +80,11 @@ public final class GrowthEstimator {
     public long estimateGrowth(ManageShardSetRequest request) {
         String name = request.getShardSet();
         ShardSet existing = state.shardSets.findManageableSet(name);
+        if (request.hasConfigure()) {
+            int shardCount = existing == null ? 0 : existing.getShardCount();
+            return estimateElections(
+                    state.shardSets.settings.computeAddedBytes(name, request.getConfigure(), shardCount), 0, 0);
+        }
         long addedCount = (long) request.getResize() - (existing == null ? 0 : existing.elections.size());
         if (addedCount <= 0 || (existing == null && backlog.findShardSetSize(name) == null)) {
             return 0;

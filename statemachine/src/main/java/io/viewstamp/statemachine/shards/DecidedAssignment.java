@@ -40,7 +40,7 @@ final class DecidedAssignment extends ShardAssignment {
         return assignment;
     }
 
-    void applyDecision(ShardDecision decision) {
+    void applyDecision(ShardDecision decision, long opNumber) {
         if (decision.getShard() >= shards.size()) {
             return;
         }
@@ -53,16 +53,22 @@ final class DecidedAssignment extends ShardAssignment {
         }
         assign(shard, worker);
         setSuccessor(shard, decision.getGrant() ? decision.getMemberId() : 0);
-        setFormerWorkers(
-                shard,
-                decision.getFormerWorkerIdsList().stream()
-                        .map(shardSet.workers::findWorker)
-                        .filter(other -> other != null && shard.index < shardCount)
-                        .map(Objects::requireNonNull)
-                        .toList());
+        setFormerWorkers(shard, findWorkers(decision.getFormerWorkerIdsList(), shard));
+        shardSet.preparations.replacePreparations(
+                shard, findWorkers(decision.getPreparingWorkerIdsList(), shard), opNumber);
         if (decision.getRelease()) {
             shardSet.handoffs.requestRelease(shard);
         }
+    }
+
+    /** Returns the workers of {@code ids} that still exist; none for a shard that a resize has removed. */
+    private List<Worker> findWorkers(List<Long> ids, Shard shard) {
+        return ids.isEmpty() || shard.index >= shardCount
+                ? List.of()
+                : ids.stream()
+                        .map(shardSet.workers::findWorker)
+                        .filter(Objects::nonNull)
+                        .toList();
     }
 
     private boolean isCurrent(ShardDecision decision, @Nullable Worker worker) {

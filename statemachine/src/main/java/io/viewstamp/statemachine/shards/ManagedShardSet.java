@@ -37,6 +37,8 @@ public final class ManagedShardSet extends ShardSet {
 
     final ShardHandoffs handoffs = new ShardHandoffs(this);
     final WorkerTable workers = new WorkerTable(this);
+    public final Preparations preparations = new Preparations(this);
+    final Takeovers takeovers = new Takeovers(this);
     ShardAssignment assignment = table.createAssignment(this);
 
     /** The counts before resizes; below feature level 3, only the first and the latest ones. */
@@ -80,7 +82,7 @@ public final class ManagedShardSet extends ShardSet {
                     .build();
             source.unregisterMember(session, request.getValue());
             ShardMember member =
-                    shardSet.addMember(session, createSettings(request, session.generation, session.generation));
+                    shardSet.addMember(session, createSettings(request, session.generation, session.generation).build());
             shardSet.workers.attachMember(
                     shardSet.workers.createWorker(member.settings, Worker.Capacity.of(request), session.id), member);
         }
@@ -105,9 +107,9 @@ public final class ManagedShardSet extends ShardSet {
         }
     }
 
-    void applyPlan(ShardSetPlan plan) {
+    void applyPlan(ShardSetPlan plan, long opNumber) {
         hasLoads = plan.getHasLoads();
-        plan.getDecisionsList().forEach(((DecidedAssignment) assignment)::applyDecision);
+        plan.getDecisionsList().forEach(decision -> ((DecidedAssignment) assignment).applyDecision(decision, opNumber));
         markDirty();
     }
 
@@ -221,15 +223,14 @@ public final class ManagedShardSet extends ShardSet {
             FailureCode replacedCode = process == null ? FailureCode.ALREADY_EXISTS : FailureCode.INSTANCE_REPLACED;
             incarnation = startTimeOrder.admitJoin(request, session, worker, maxIncarnation, replacedCode);
         }
-        MemberSettings settings = createSettings(request, opNumber, incarnation);
+        MemberSettings settings = addPreparationSettings(request, createSettings(request, opNumber, incarnation));
         if (table.hasFeatureLevel(FeatureLevel.KEY_HASHING)) {
             settings =
                     settings.toBuilder().setShardCount(request.getShardCount()).build();
             hashesKeys = request.getHashesKeys() || (hashesKeys && mayHaveGrants());
         }
         if (worker != null && worker.member != null) {
-            worker.member.isReplaced = true;
-            table.changes.replacedSession = worker.member.session;
+            takeovers.startTakeover(worker, worker.member, settings.getPrepares());
         } else {
             assignment.onJoin(members.isEmpty());
             assignment.clearOperatorMoves();
@@ -269,7 +270,7 @@ public final class ManagedShardSet extends ShardSet {
         }
     }
 
-    private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
+    private static MemberSettings.Builder createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
         long releaseTimeoutMillis = request.getReleaseTimeoutMillis();
         return MemberSettings.newBuilder()
                 .setId(opNumber)
@@ -277,8 +278,20 @@ public final class ManagedShardSet extends ShardSet {
                 .setInstanceId(request.getInstanceId())
                 .setValue(request.getValue())
                 .setReleaseTimeoutMillis(
-                        releaseTimeoutMillis == 0 ? Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS : releaseTimeoutMillis)
-                .build();
+                        releaseTimeoutMillis == 0 ? Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS : releaseTimeoutMillis);
+    }
+
+    private MemberSettings addPreparationSettings(JoinShardSetRequest request, MemberSettings.Builder settings) {
+        if (table.hasFeatureLevel(FeatureLevel.SHARD_PREPARATIONS)) {
+            settings.setZone(request.getZone()).setVersion(request.getVersion());
+            if (request.getPrepares()) {
+                long timeoutMillis = request.getPreparationTimeoutMillis();
+                settings.setPrepares(true)
+                        .setPreparationTimeoutMillis(
+                                timeoutMillis == 0 ? Limits.DEFAULT_PREPARATION_TIMEOUT_MILLIS : timeoutMillis);
+            }
+        }
+        return settings.build();
     }
 
     ShardMember addMember(Session session, MemberSettings settings) {
@@ -288,12 +301,15 @@ public final class ManagedShardSet extends ShardSet {
                     "session_id=" + session.id + " is a member of shard_set=" + name + " already");
         }
         registerMember(session, settings.getValue());
+        table.budget.addBytes(member.getLabelBytes());
         return member;
     }
 
     void startLeaving(ShardMember member) {
         Worker worker = member.worker;
-        if (worker != null) {
+        if (worker == null) {
+            takeovers.cancelTakeover(member);
+        } else if (!takeovers.tryReinstate(worker)) {
             workers.markAbsent(worker);
             workers.mergeDuplicates(worker);
             assignment.clearOperatorMoves();
@@ -308,6 +324,7 @@ public final class ManagedShardSet extends ShardSet {
         startLeaving(member);
         members.remove(session.id);
         unregisterMember(session, member.settings.getValue());
+        table.budget.addBytes(-member.getLabelBytes());
         restartRetentionTimer();
     }
 
@@ -350,6 +367,7 @@ public final class ManagedShardSet extends ShardSet {
         addElections(shardCount);
         assignment.clearOperatorMoves();
         assignment.resize(shardCount);
+        preparations.endPreparationsFrom(shardCount);
     }
 
     @Override

@@ -104,6 +104,7 @@ final class ShardHandoffs {
             worker.member.ownedShardCount++;
             table.elections.grant(election, worker.member.session, worker.value, token);
             shardSet.assignment.onGranted(shard);
+            shardSet.preparations.onGranted(shard, worker.member);
         }
     }
 
@@ -115,7 +116,7 @@ final class ShardHandoffs {
         }
         ShardMember owner = shardSet.getMember(election.leader);
         ShardReleaseReason reason;
-        if (owner.isReplaced) {
+        if (owner.isReplaced || shardSet.takeovers.findWorker(owner) != null) {
             reason = ShardReleaseReason.SHARD_RELEASE_REASON_REPLACED;
         } else if (owner.worker == null) {
             reason = ShardReleaseReason.SHARD_RELEASE_REASON_LEAVING;
@@ -184,6 +185,8 @@ final class ShardHandoffs {
         }
         if (reason != null && owner.worker != null) {
             reassignResignedShard(shard, owner, hasFailed, reason == ShardResignReason.SHARD_RESIGN_REASON_DECLINED);
+        } else if (reason != null && owner.ownedShardCount == 0) {
+            shardSet.takeovers.completeTakeover(owner);
         }
     }
 
@@ -206,6 +209,8 @@ final class ShardHandoffs {
             }
         }
         if (hasFailed) {
+            // A member that cannot start work must not take the shards that it has prepared from their owners.
+            shardSet.preparations.endPreparations(member);
             shardSet.workers.recordFailure(worker);
         }
         shardSet.workers.updateAvailability(worker);

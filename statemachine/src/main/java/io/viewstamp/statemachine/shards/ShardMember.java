@@ -18,6 +18,9 @@ public final class ShardMember {
 
     public boolean isReplaced;
 
+    /** The member's successor has left before it had all shards. The worker keeps the order of that later process. */
+    boolean isReinstated;
+
     /** The client has resigned a shard whose work had not stopped. */
     boolean hasTimedOutRelease;
 
@@ -37,6 +40,10 @@ public final class ShardMember {
     ShardMember(Session session, MemberSettings settings) {
         this.session = session;
         this.settings = settings;
+    }
+
+    int getLabelBytes() {
+        return settings.getZone().length() + settings.getVersion().length();
     }
 
     boolean isStuck() {

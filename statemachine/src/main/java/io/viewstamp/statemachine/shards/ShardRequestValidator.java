@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.protocol.ShardSetSettings;
+
+import io.viewstamp.protocol.ReportPreparationsRequest;
+
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 
 import io.viewstamp.protocol.FailureCode;
@@ -30,6 +34,13 @@ public final class ShardRequestValidator {
         }
         checkBounds("rejoin_timeout_millis", request.getRejoinTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
         checkBounds("release_timeout_millis", request.getReleaseTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+        checkBounds(
+                "preparation_timeout_millis",
+                request.getPreparationTimeoutMillis(),
+                0,
+                Limits.MAX_SHARD_TIMEOUT_MILLIS);
+        checkBounds("zone length", request.getZone().length(), 0, Limits.MAX_WORKER_LABEL_CHARS);
+        checkBounds("version length", request.getVersion().length(), 0, Limits.MAX_WORKER_LABEL_CHARS);
         if (request.getRejoinTimeoutMillis() > 0 && request.getInstanceId().isEmpty()) {
             throw new RequestException(
                     FailureCode.INVALID_ARGUMENT,
@@ -49,9 +60,20 @@ public final class ShardRequestValidator {
             case DRAIN -> validateWorkerName(request.getDrain());
             case RESUME -> validateWorkerName(request.getResume());
             case EVICT -> validateWorkerName(request.getEvict());
+            case CONFIGURE -> validateSettings(request.getConfigure());
             case ACTION_NOT_SET ->
                 throw new RequestException(FailureCode.INVALID_ARGUMENT, "manage_shard_set has no known action");
         }
+    }
+
+    static void validateSettings(ShardSetSettings settings) {
+        checkBounds("standby_count", Integer.toUnsignedLong(settings.getStandbyCount()), 0, Limits.MAX_STANDBY_COUNT);
+        checkBounds("max_moves", Integer.toUnsignedLong(settings.getMaxMoves()), 0, Limits.MAX_SHARD_COUNT);
+    }
+
+    public static void validateReport(ReportPreparationsRequest request) {
+        validateName(request.getShardSet());
+        checkBounds("results count", request.getResultsCount(), 0, Limits.MAX_SHARD_COUNT);
     }
 
     private static void validateWorkerName(String name) {

@@ -29,7 +29,7 @@ final class ShardSetCodec {
             state.setRetentionTimer(LoggedTimers.encodeTimer(shardSet.retentionTimer));
         }
         shardSet.workers.getWorkers().forEach(worker -> state.addWorkers(encodeWorker(worker)));
-        shardSet.getMembers().forEach(member -> state.addMembers(encodeMember(member)));
+        shardSet.getMembers().forEach(member -> state.addMembers(encodeMember(shardSet, member)));
         shardSet.assignment.shards.forEach(shard -> state.addShards(encodeShard(shardSet, shard)));
         return state.build();
     }
@@ -60,14 +60,17 @@ final class ShardSetCodec {
         return worker.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(worker.timer));
     }
 
-    private static ShardMemberState.Builder encodeMember(ShardMember member) {
+    private static ShardMemberState.Builder encodeMember(ManagedShardSet shardSet, ShardMember member) {
         ShardMemberState.Builder state = ShardMemberState.newBuilder()
                 .setSessionId(member.session.id)
                 .setSettings(member.settings)
                 .setWorkerId(getId(member.worker))
                 .setReplaced(member.isReplaced)
                 .setFailed(member.hasFailed)
+                .setReinstated(member.isReinstated)
                 .setTimedOutRelease(member.hasTimedOutRelease);
+        shardSet.preparations.encodeMember(member, state);
+        shardSet.takeovers.encodeMember(member, state);
         if (member.progressTimer != null) {
             state.setProgressTimer(LoggedTimers.encodeTimer(member.progressTimer));
         }
@@ -82,6 +85,7 @@ final class ShardSetCodec {
                 .setFailureCount(shard.failureCount)
                 .setPhase(shard.phase);
         shardSet.assignment.encodeShard(shard, state);
+        shardSet.preparations.encodeShard(shard, state);
         shard.formerWorkers.forEach(worker -> state.addFormerWorkerIds(worker.id));
         return shard.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(shard.timer));
     }
@@ -111,10 +115,15 @@ final class ShardSetCodec {
         for (Shard shard : shardSet.assignment.shards) {
             if (shard.index < shardSet.getShardCount()) {
                 restoreAssignment(shardSet, shard, managed.getShards(shard.index));
+                shardSet.preparations.restoreShard(shard, managed.getShards(shard.index), sessions);
             }
             shardSet.table.elections.restoreShard(
                     shardSet.elections.get(shard.index), state.getShards(shard.index), sessions);
             restoreHandoff(shardSet, shard, managed.getShards(shard.index));
+        }
+        for (ShardMemberState member : managed.getMembersList()) {
+            shardSet.preparations.restoreTimer(
+                    shardSet.getMember(sessions.getSession(member.getSessionId(), 0)), member);
         }
         for (Worker worker : shardSet.workers.getWorkers()) {
             shardSet.assignment.setAvailabilityWithoutMoves(worker, WorkerTable.computeAvailability(worker));
@@ -123,11 +132,15 @@ final class ShardSetCodec {
         shardSet.handoffs.clearMarks();
     }
 
+    static Worker.Capacity decodeCapacity(int weight, int maxShards, int acceptedShardCount) {
+        RequestChecks.checkBounds("weight", weight, 1, Limits.MAX_WORKER_WEIGHT);
+        RequestChecks.checkBounds("max_shards", maxShards, 1, Limits.MAX_SHARD_COUNT);
+        RequestChecks.checkBounds("accepted_shard_count", acceptedShardCount, 1, Limits.MAX_SHARD_COUNT);
+        return new Worker.Capacity(weight, maxShards, acceptedShardCount);
+    }
+
     private static void restoreWorker(ManagedShardSet shardSet, WorkerState state) {
         RequestChecks.checkBounds("worker_id", state.getId(), 1, Long.MAX_VALUE);
-        RequestChecks.checkBounds("weight", state.getWeight(), 1, Limits.MAX_WORKER_WEIGHT);
-        RequestChecks.checkBounds("max_shards", state.getMaxShards(), 1, Limits.MAX_SHARD_COUNT);
-        RequestChecks.checkBounds("accepted_shard_count", state.getAcceptedShardCount(), 1, Limits.MAX_SHARD_COUNT);
         if (state.getPhase() == WorkerState.Phase.UNRECOGNIZED) {
             throw new IllegalArgumentException(
                     "phase=" + state.getPhaseValue() + " of worker_id=" + state.getId() + " is unknown");
@@ -137,7 +150,7 @@ final class ShardSetCodec {
                 state.getInstanceId(),
                 state.getValue(),
                 state.getPreference(),
-                new Worker.Capacity(state.getWeight(), state.getMaxShards(), state.getAcceptedShardCount()));
+                decodeCapacity(state.getWeight(), state.getMaxShards(), state.getAcceptedShardCount()));
         worker.rejoinTimeoutMillis = state.getRejoinTimeoutMillis();
         worker.formerIncarnation = state.getFormerIncarnation();
         worker.startMicros = state.getStartMicros();
@@ -158,6 +171,8 @@ final class ShardSetCodec {
         ShardMember member = shardSet.addMember(sessions.getSession(state.getSessionId(), 0), state.getSettings());
         member.isReplaced = state.getReplaced();
         member.hasFailed = state.getFailed();
+        member.isReinstated = state.getReinstated();
+        shardSet.takeovers.restoreMember(member, state);
         member.hasTimedOutRelease = state.getTimedOutRelease();
         member.progressTimer = shardSet.table.timers.restoreTimer(
                 state.getProgressTimer(), () -> shardSet.handoffs.endProgress(member));

@@ -30,7 +30,8 @@ final class ShardSetOperations {
             case EVICT -> {
                 return evictWorker(request.getEvict());
             }
-            case ACTION_NOT_SET -> throw new IllegalStateException("manage_shard_set has no known action");
+            case CONFIGURE, ACTION_NOT_SET ->
+                throw new IllegalStateException("action=" + request.getActionCase() + " is no operation on a set");
         }
         return List.of();
     }

@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.shards.Preparations.Preparation;
+
+import io.viewstamp.protocol.ShardSetSettings;
+
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.protocol.Limits;
@@ -17,7 +21,18 @@ final class ShardSetReports {
     static ShardSetSummary createSummary(ManagedShardSet shardSet) {
         int reservedShardCount = 0;
         int stuckShardCount = 0;
+        int preparingShardCount = 0;
+        int missingStandbyShardCount = 0;
+        int standbyCount = shardSet.table.settings.getSettings(shardSet.name).getStandbyCount();
         for (Shard shard : shardSet.assignment.shards) {
+            boolean isPreparing = false;
+            int missingCount = shard.index < shardSet.getShardCount() ? standbyCount : 0;
+            for (Preparation preparation : shardSet.preparations.getPreparations(shard.index)) {
+                isPreparing |= !preparation.isComplete;
+                missingCount -= isStandby(shard, preparation) ? 1 : 0;
+            }
+            preparingShardCount += isPreparing ? 1 : 0;
+            missingStandbyShardCount += missingCount > 0 ? 1 : 0;
             ShardSetInfo.Shard.State state = getShardState(shard, shardSet.elections.get(shard.index));
             reservedShardCount += state == ShardSetInfo.Shard.State.RESERVED ? 1 : 0;
             stuckShardCount += state == ShardSetInfo.Shard.State.STUCK ? 1 : 0;
@@ -26,10 +41,16 @@ final class ShardSetReports {
                 .setMemberCount(shardSet.getMembers().size())
                 .setReservedShardCount(reservedShardCount)
                 .setStuckShardCount(stuckShardCount)
+                .setPreparingShardCount(preparingShardCount)
+                .setMissingStandbyShardCount(missingStandbyShardCount)
                 .setStuckMemberCount((int) shardSet.getMembers().stream()
                         .filter(ShardMember::isStuck)
                         .count())
                 .build();
+    }
+
+    private static boolean isStandby(Shard shard, Preparation preparation) {
+        return preparation.isComplete && !shard.isAssignedTo(preparation.getWorker());
     }
 
     static ShardSetInfo createInfo(ManagedShardSet shardSet, long revision) {
@@ -37,12 +58,16 @@ final class ShardSetReports {
                 .setRevision(revision)
                 .setShardCount(shardSet.getShardCount())
                 .setHashesKeys(shardSet.hashesKeys);
+        ShardSetSettings settings = shardSet.table.settings.getSettings(shardSet.name);
+        if (!settings.equals(ShardSetSettings.getDefaultInstance())) {
+            info.setSettings(settings);
+        }
         Map<Worker, Integer> workerIndexes = new HashMap<>();
         for (ShardMember member : shardSet.getMembers()) {
             if (member.worker != null) {
                 workerIndexes.put(member.worker, info.getMembersCount());
             }
-            info.addMembers(describeMember(member));
+            info.addMembers(describeMember(shardSet, member));
         }
         for (Worker worker : shardSet.workers.getWorkers()) {
             if (worker.member == null && (worker.getLoad() > 0 || worker.hasOperatorSettings())) {
@@ -59,22 +84,38 @@ final class ShardSetReports {
             if (shard.pinnedWorker != null) {
                 shardInfo.setPinnedWorkerIndex(requireNonNull(workerIndexes.get(shard.pinnedWorker)));
             }
+            for (Preparation preparation : shardSet.preparations.getPreparations(shard.index)) {
+                shardInfo.addPreparations(ShardSetInfo.Shard.Preparation.newBuilder()
+                        .setWorkerIndex(requireNonNull(workerIndexes.get(preparation.getWorker())))
+                        .setComplete(preparation.isComplete));
+            }
             info.addShards(shardInfo);
         }
         return info.build();
     }
 
-    private static ShardSetInfo.Member.Builder describeMember(ShardMember member) {
+    private static ShardSetInfo.Member.Builder describeMember(ManagedShardSet shardSet, ShardMember member) {
         ShardSetInfo.Member.Builder info = member.worker != null
                 ? describeWorker(member.worker)
                 : ShardSetInfo.Member.newBuilder()
                         .setValue(member.settings.getValue())
                         .setInstanceId(member.settings.getInstanceId())
                         .setState(
-                                member.isReplaced
+                                member.isReplaced || shardSet.takeovers.findWorker(member) != null
                                         ? ShardSetInfo.Member.State.REPLACED
                                         : ShardSetInfo.Member.State.LEAVING);
-        return info.setSessionId(member.session.id).setOwnedShardCount(member.ownedShardCount);
+        for (Preparation preparation : shardSet.preparations.listPreparations(member)) {
+            if (!preparation.isComplete) {
+                info.setPreparingShardCount(info.getPreparingShardCount() + 1);
+            } else if (isStandby(shardSet.assignment.shards.get(preparation.shardIndex), preparation)) {
+                info.setStandbyShardCount(info.getStandbyShardCount() + 1);
+            }
+        }
+        return info.setSessionId(member.session.id)
+                .setOwnedShardCount(member.ownedShardCount)
+                .setPrepares(member.settings.getPrepares())
+                .setZone(member.settings.getZone())
+                .setVersion(member.settings.getVersion());
     }
 
     private static ShardSetInfo.Member.Builder describeWorker(Worker worker) {

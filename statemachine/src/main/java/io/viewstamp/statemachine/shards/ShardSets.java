@@ -1,5 +1,11 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.format.ShardSettingsState;
+
+import io.viewstamp.protocol.ShardSetSettings;
+
+import io.viewstamp.protocol.ReportPreparationsRequest;
+
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -40,6 +46,7 @@ public final class ShardSets {
     final ReplayCost replayCost;
     public final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
     public final Incarnations incarnations;
+    public final SettingsTable settings;
 
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
 
@@ -68,6 +75,7 @@ public final class ShardSets {
         this.elections = elections;
         this.budget = elections.budget;
         this.replayCost = elections.replayCost;
+        this.settings = new SettingsTable(budget);
     }
 
     boolean hasFeatureLevel(int level) {
@@ -145,6 +153,9 @@ public final class ShardSets {
                     .setReservedShardCount(totals.getReservedShardCount() + summary.getReservedShardCount())
                     .setReleasingShardCount(totals.getReleasingShardCount() + summary.getReleasingShardCount())
                     .setStuckShardCount(totals.getStuckShardCount() + summary.getStuckShardCount())
+                    .setPreparingShardCount(totals.getPreparingShardCount() + summary.getPreparingShardCount())
+                    .setMissingStandbyShardCount(
+                            totals.getMissingStandbyShardCount() + summary.getMissingStandbyShardCount())
                     .setStuckMemberCount(totals.getStuckMemberCount() + summary.getStuckMemberCount());
         }
         return totals.build();
@@ -183,10 +194,10 @@ public final class ShardSets {
     }
 
     /** Executes the decisions whose conditions still hold, and ignores the others. */
-    public void applyPlan(ShardPlan plan) {
+    public void applyPlan(ShardPlan plan, long opNumber) {
         for (ShardSetPlan setPlan : plan.getShardSetsList()) {
             if (shardSets.get(setPlan.getShardSet()) instanceof ManagedShardSet shardSet) {
-                shardSet.applyPlan(setPlan);
+                shardSet.applyPlan(setPlan, opNumber);
             }
         }
     }
@@ -221,6 +232,9 @@ public final class ShardSets {
 
     private long getMemberBytes(JoinShardSetRequest request) {
         return ElectionBudget.getEntryBytes(request.getShardSet(), request.getValue())
+                + (hasFeatureLevel(FeatureLevel.SHARD_PREPARATIONS)
+                        ? request.getZone().length() + request.getVersion().length()
+                        : 0)
                 + (isManaged ? ElectionBudget.getEntryBytes(request.getInstanceId(), request.getValue()) : 0);
     }
 
@@ -279,6 +293,13 @@ public final class ShardSets {
         }
     }
 
+    public void reportPreparations(ReportPreparationsRequest request, Session session, long opNumber) {
+        if (getShardSets(session).get(request.getShardSet()) instanceof ManagedShardSet shardSet) {
+            shardSet.preparations.applyReport(shardSet.getMember(session), request.getResultsList(), opNumber);
+            markDirty(shardSet);
+        }
+    }
+
     public void leave(String name, Session session) {
         ShardSet shardSet = getShardSets(session).get(name);
         if (shardSet != null) {
@@ -299,6 +320,10 @@ public final class ShardSets {
 
     /** Executes an operator's command, and returns the sessions that the caller must revoke. */
     public List<Session> manage(ManageShardSetRequest request) {
+        if (request.hasConfigure()) {
+            configureSet(request.getShardSet(), request.getConfigure());
+            return List.of();
+        }
         // An unlisted set that refuses other counts must still accept a resize.
         ManagedShardSet shardSet =
                 shardSets.get(request.getShardSet()) instanceof ManagedShardSet kept && !kept.isReplaceable()
@@ -307,6 +332,14 @@ public final class ShardSets {
         List<Session> evictedSessions = new ShardSetOperations(shardSet).execute(request);
         markDirty(shardSet);
         return evictedSessions;
+    }
+
+    private void configureSet(String name, ShardSetSettings change) {
+        ShardSet shardSet = shardSets.get(name);
+        settings.changeSettings(name, change, shardSet == null ? 0 : shardSet.getShardCount());
+        if (shardSet != null) {
+            markDirty(shardSet);
+        }
     }
 
     /** Returns true if a set has a reservation, the only timer whose restart would leave shards unowned for longer. */
@@ -349,7 +382,9 @@ public final class ShardSets {
         long lastIncarnation = incarnations.lastNumber;
         List<Supplier<ShardSetState>> captured =
                 shardSets.values().stream().map(ShardSet::captureState).toList();
+        List<ShardSettingsState> capturedSettings = settings.encodeState();
         return header -> {
+            header.addAllShardSettings(capturedSettings);
             header.setLastTimerId(lastTimerId).setLastIncarnation(lastIncarnation);
             captured.forEach(shardSet -> header.addShardSets(shardSet.get().toByteString()));
         };
@@ -359,6 +394,7 @@ public final class ShardSets {
     public void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
         timers.lastId = header.getLastTimerId();
         incarnations.lastNumber = header.getLastIncarnation();
+        settings.restoreState(header.getShardSettingsList());
         for (ByteString encoded : header.getShardSetsList()) {
             ShardSetState state = ShardSetState.parseFrom(encoded);
             addShardSet(state.getName(), state.getShardsCount()).restoreState(state, sessions);

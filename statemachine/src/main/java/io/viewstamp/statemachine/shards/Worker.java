@@ -123,7 +123,7 @@ public final class Worker {
     }
 
     long getIncarnation() {
-        return member == null ? formerIncarnation : member.settings.getIncarnation();
+        return member == null || member.isReinstated ? formerIncarnation : member.settings.getIncarnation();
     }
 
     /** Returns 0 while the worker is absent. */

@@ -172,6 +172,7 @@ final class WorkerTable {
 
     /** Removes the worker with its reservation, pins and drain. Its member, if it has one, is leaving from here on. */
     void removeWorker(Worker worker) {
+        shardSet.takeovers.completeTakeovers(worker);
         unlinkMember(worker);
         enterPhase(worker, WorkerState.Phase.HEALTHY);
         if (worker.reservationLimit != null) {
@@ -245,8 +246,9 @@ final class WorkerTable {
         if (member != null) {
             presentWorkersByName.remove(new NameKey(worker.key, worker.id));
             if (table.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS)) {
-                worker.formerIncarnation = member.settings.getIncarnation();
+                worker.formerIncarnation = worker.getIncarnation();
             }
+            shardSet.preparations.endPreparations(member);
             member.worker = null;
             worker.member = null;
             shardSet.handoffs.markOwnedShards(member);

@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.watch;
 
+import io.viewstamp.protocol.PreparationList;
+
+import io.viewstamp.statemachine.elections.GrantChanges;
+
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
@@ -52,9 +56,14 @@ final class ElectionStreams {
     void publishChanges(Effects effects) {
         long revision = state.keys.getRevision();
         Map<Long, GrantsUpdate.Builder> updates = new LinkedHashMap<>();
-        Session replacedSession = effects.grants.replacedSession;
-        if (replacedSession != null) {
+        for (Session replacedSession : effects.grants.replacedSessions) {
             updates.put(replacedSession.id, listReplacedMemberships(replacedSession));
+        }
+        for (GrantChanges.PreparationChange change : effects.grants.changedPreparations) {
+            addPreparation(
+                    updates.computeIfAbsent(
+                            change.sessionId(), _ -> GrantsUpdate.newBuilder().setRevision(revision)),
+                    change);
         }
         for (Election election : effects.grants.changedElections) {
             for (LeaderStream stream : leaderStreams.getStreams(election.name)) {
@@ -79,6 +88,25 @@ final class ElectionStreams {
                 }
             }
         });
+    }
+
+    private static void addPreparation(GrantsUpdate.Builder update, GrantChanges.PreparationChange change) {
+        int lastIndex = update.getPreparationsCount() - 1;
+        PreparationList.Builder list = lastIndex >= 0
+                        && update.getPreparationsOrBuilder(lastIndex).getShardSet().equals(change.shardSet())
+                ? update.getPreparationsBuilder(lastIndex)
+                : update.addPreparationsBuilder().setShardSet(change.shardSet());
+        list.addShards(change.shardIndex()).addIds(change.id());
+    }
+
+    private void listPreparations(Session session, GrantsUpdate.Builder update) {
+        for (ShardSet shardSet : state.shardSets.getShardSets(session).values()) {
+            if (shardSet instanceof ManagedShardSet managedSet
+                    && managedSet.getMember(session).settings.getPrepares()) {
+                update.addPreparations(managedSet.preparations.createList(managedSet.getMember(session)));
+            }
+        }
+        update.setListsAllPreparations(true);
     }
 
     private GrantsUpdate.Builder listReplacedMemberships(Session session) {
@@ -196,6 +224,10 @@ final class ElectionStreams {
                 resumeRevision = listRevision;
             }
             isBehind = !nextElection.isEmpty() || hasMissedChange;
+            if (!isBehind) {
+                // The caller has every grant by now, so it discards no state of a shard that it has been granted.
+                listPreparations(session, update);
+            }
             sendUpdate(update);
         }
 

@@ -235,7 +235,7 @@ public final class StreamTable {
             failAllStreams(NamespaceState.newSealedException().getFailure());
             return;
         }
-        if (!effects.grants.changedElections.isEmpty() || effects.grants.replacedSession != null) {
+        if (effects.grants.hasElectionUpdates()) {
             electionStreams.publishChanges(effects);
         }
         if (!effects.grants.changedShardSets.isEmpty()) {
