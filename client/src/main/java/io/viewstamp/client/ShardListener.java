@@ -1,5 +1,8 @@
 package io.viewstamp.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
 /**
  * Starts and stops work on shards. Implement {@link #onAcquired} and one of the two {@code onReleased} methods.
  *
@@ -8,6 +11,27 @@ package io.viewstamp.client;
  * was joined with {@link ShardOptions}, and otherwise one at a time, even if one hangs.
  */
 public interface ShardListener {
+    /**
+     * Loads the state of {@code shard} while another worker still serves it, before a handoff or as a standby. It gives no
+     * right to write, and {@link #onAcquired} must catch up with the owner's later changes. {@code onAcquired} or {@link
+     * #onDiscard} follows. If this throws or outlasts the preparation timeout, the owner keeps the shard.
+     *
+     * <p>A shard without an owner is granted without a preparation.
+     */
+    default void onPrepare(int shard) {}
+
+    /**
+     * Like {@link #onPrepare}, without blocking a thread: the shard is prepared when the result completes. {@link
+     * #onAcquired} or {@link #onDiscard} may be called before that.
+     */
+    default CompletionStage<?> onPrepareAsync(int shard) {
+        onPrepare(shard);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Drops the state of a preparation that no grant follows, also of a failed one. A leave or a close does not wait for it. */
+    default void onDiscard(int shard) {}
+
     /** Starts work on {@code shard}. If it throws, {@code onReleased} follows and the shard is given up. */
     void onAcquired(int shard, long token);
 

@@ -29,13 +29,14 @@ public interface ShardMembership extends AutoCloseable {
     boolean isReplaced();
 
     /**
-     * Releases every shard through the listener, then leaves the set. Each shard moves as soon as it is released. Do
-     * not wait for it inside the listener.
+     * Releases every shard through the listener, then leaves the set. Each shard moves as soon as it is released. Within
+     * the {@linkplain ShardOptions#withLeaveTimeout leave timeout}, a shard is released only once its successor has
+     * prepared it. Do not wait for the result inside the listener.
      */
     CompletableFuture<Void> leaveAsync();
 
     /**
-     * As {@link #leaveAsync}, and reports that the application has failed. A set without other workers then stays listed
+     * As {@link #leaveAsync} without waiting for successors, and reports that the application has failed. A set without other workers then stays listed
      * with unowned shards, and a crash loop does not extend the worker's rejoin timeout.
      */
     default CompletableFuture<Void> leaveAfterFailureAsync() {

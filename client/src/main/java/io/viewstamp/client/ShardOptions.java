@@ -20,6 +20,11 @@ public final class ShardOptions {
     private boolean resizeAccepted = true;
     private boolean forcedRelease = true;
     private boolean keyHashing;
+    private Optional<Boolean> preparation = Optional.empty();
+    private Duration preparationTimeout = Duration.ofMillis(Limits.DEFAULT_PREPARATION_TIMEOUT_MILLIS);
+    private Optional<Duration> leaveTimeout = Optional.empty();
+    private Optional<String> zone = Optional.empty();
+    private Optional<String> version = Optional.empty();
 
     private ShardOptions() {}
 
@@ -93,6 +98,66 @@ public final class ShardOptions {
         return keyHashing;
     }
 
+    /**
+     * Sets whether this worker prepares shards before it gets them, and can be a standby. Default: true if the listener
+     * implements {@link ShardListener#onPrepare} or {@link ShardListener#onPrepareAsync}.
+     */
+    public ShardOptions withPreparation(boolean prepares) {
+        return copyWith(copy -> copy.preparation = Optional.of(prepares));
+    }
+
+    /** Sets how long this worker may take to complete its next preparation. Those in progress then fail. Default: 60 s. */
+    public ShardOptions withPreparationTimeout(Duration timeout) {
+        checkTimeout("preparationTimeout", timeout, Duration.ofMillis(1));
+        return copyWith(copy -> copy.preparationTimeout = timeout);
+    }
+
+    /**
+     * Sets how long a leave or a close goes on serving the shards whose successors are still preparing. Default: 20 s if
+     * this worker prepares, and otherwise zero.
+     */
+    public ShardOptions withLeaveTimeout(Duration timeout) {
+        checkTimeout("leaveTimeout", timeout, Duration.ZERO);
+        return copyWith(copy -> copy.leaveTimeout = Optional.of(timeout));
+    }
+
+    /** Sets the failure domain of this worker. The standbys of its shards are in another one, if there is one. */
+    public ShardOptions withZone(String newZone) {
+        checkRange("zone.length", newZone.length(), Limits.MAX_WORKER_LABEL_CHARS);
+        return copyWith(copy -> copy.zone = Optional.of(newZone));
+    }
+
+    /**
+     * Sets the application's version. While the versions in a set differ, a new worker waits up to 30 s for the shards of
+     * one that leaves before balancing gives it any, so that a deploy moves each shard once. Versions need no order.
+     */
+    public ShardOptions withVersion(String newVersion) {
+        checkRange("version.length", newVersion.length(), Limits.MAX_WORKER_LABEL_CHARS);
+        return copyWith(copy -> copy.version = Optional.of(newVersion));
+    }
+
+    /** Empty unless {@link #withPreparation} was called. */
+    public Optional<Boolean> getPreparation() {
+        return preparation;
+    }
+
+    public Duration getPreparationTimeout() {
+        return preparationTimeout;
+    }
+
+    /** Empty unless {@link #withLeaveTimeout} was called. */
+    public Optional<Duration> getLeaveTimeout() {
+        return leaveTimeout;
+    }
+
+    public Optional<String> getZone() {
+        return zone;
+    }
+
+    public Optional<String> getVersion() {
+        return version;
+    }
+
     public Optional<String> getInstanceId() {
         return instanceId;
     }
@@ -136,6 +201,11 @@ public final class ShardOptions {
         copy.resizeAccepted = resizeAccepted;
         copy.forcedRelease = forcedRelease;
         copy.keyHashing = keyHashing;
+        copy.preparation = preparation;
+        copy.preparationTimeout = preparationTimeout;
+        copy.leaveTimeout = leaveTimeout;
+        copy.zone = zone;
+        copy.version = version;
         change.accept(copy);
         return copy;
     }

@@ -17,6 +17,16 @@ public interface ShardSetAdmin {
         return Blocking.call(() -> resizeAsync(shardCount));
     }
 
+    /**
+     * Changes the settings that {@code configuration} has. They are kept by the set's name, also before its first join and
+     * after its last worker has left.
+     */
+    CompletableFuture<Long> configureAsync(ShardSetConfiguration configuration);
+
+    default long configure(ShardSetConfiguration configuration) {
+        return Blocking.call(() -> configureAsync(configuration));
+    }
+
     /** Moves a shard. Balancing may move it again once the set's workers or its count change. */
     CompletableFuture<Long> moveShardAsync(int shard, String worker);
 

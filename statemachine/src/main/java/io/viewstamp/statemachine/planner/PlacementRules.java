@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.planner;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.statemachine.shards.Worker.Availability;
@@ -28,6 +30,8 @@ final class PlacementRules {
         if (shard.view.isDeclined() && shard.pendingDecision == null) {
             offerToOtherWorker(shard);
         }
+        returnToOwner(shard);
+        moveToStandby(shard);
     }
 
     void enforceMaximum(PlannedWorker worker) {
@@ -42,11 +46,15 @@ final class PlacementRules {
             return;
         }
         boolean keepsShard = switch (worker.view.availability()) {
-            case AVAILABLE, PROBATION, RESERVED -> true;
-            case BACKING_OFF, STUCK -> shard.isSettled();
+            case AVAILABLE, PROBATION -> true;
+            // A reservation does not cover a shard that the worker was only preparing.
+            case RESERVED -> !shard.isServed() || shard.view.ownerWorkerId() == worker.getId();
+            // One failed preparation cancels no other, and a predecessor keeps its shards until the next attempt.
+            case BACKING_OFF -> isServedByWorker(shard, worker) || shard.view.hasPreparation(worker.getId());
+            case STUCK -> shard.isSettled();
             case UNAVAILABLE -> false;
         };
-        if (!worker.accepts(shard)) {
+        if (!worker.accepts(shard) || (!keepsShard && isCancelledHandoff(shard, worker))) {
             placement.assign(shard, null);
         } else if (!keepsShard) {
             Stream<Long> earlierIds = shard.formerWorkerIds.stream().limit(MAX_FORMER_WORKERS - 1);
@@ -57,6 +65,65 @@ final class PlacementRules {
                             .distinct()
                             .toList());
         }
+    }
+
+    private static boolean isServedByWorker(PlannedShard shard, PlannedWorker worker) {
+        return shard.isServed() && !shard.view.isOwnerLeaving() && shard.view.ownerWorkerId() == worker.getId();
+    }
+
+    /** Returns true if {@code worker} was only the successor of a shard, and so does not get it back later. */
+    private static boolean isCancelledHandoff(PlannedShard shard, PlannedWorker worker) {
+        return shard.isServed()
+                && !shard.view.isOwnerLeaving()
+                && shard.view.ownerWorkerId() != worker.getId();
+    }
+
+    /** A cancelled handoff leaves the shard with its owner, or with the successor of that owner's instance id. */
+    private void returnToOwner(PlannedShard shard) {
+        PlannedWorker owner = shard.assignee == null ? placement.findWorker(shard.view.ownerWorkerId()) : null;
+        if (owner != null
+                && isServedByWorker(shard, owner)
+                && owner.isAtLeast(shard.view.ownerId() == owner.view.memberId()
+                        ? Availability.STUCK
+                        : Availability.BACKING_OFF)
+                && owner.hasCapacity()
+                && owner.accepts(shard)) {
+            placement.assign(shard, owner);
+        }
+    }
+
+    /** Gives a standby a shard that has no assignee, or that has lost its owner before the assignee has prepared it. */
+    private void moveToStandby(PlannedShard shard) {
+        long assigneeId = shard.getAssigneeId();
+        boolean isPreparing = shard.view.hasPreparation(assigneeId) && !shard.view.isPrepared(assigneeId);
+        if (shard.assignee != null && (shard.view.ownerId() != 0 || !isPreparing || shard.isFixed())) {
+            return;
+        }
+        PlannedWorker standby = findStandby(shard, true);
+        standby = standby == null && shard.assignee == null ? findStandby(shard, false) : standby;
+        if (standby != null && !(shard.isServed() && hasWaitingReceiver(shard, standby))) {
+            placement.assign(shard, standby);
+        }
+    }
+
+    private @Nullable PlannedWorker findStandby(PlannedShard shard, boolean isPrepared) {
+        for (long id : shard.view.preparingIds()) {
+            PlannedWorker worker = placement.findWorker(id);
+            if (worker != null
+                    && shard.view.isPrepared(id) == isPrepared
+                    && worker.isAtLeast(shard.view.hasFailed() ? Availability.PROBATION : Availability.BACKING_OFF)
+                    && worker.hasCapacity()
+                    && worker.accepts(shard)) {
+                return worker;
+            }
+        }
+        return null;
+    }
+
+    /** Returns true if a new worker waits for shards, so that balancing would take this one from {@code standby} again. */
+    private boolean hasWaitingReceiver(PlannedShard shard, PlannedWorker standby) {
+        PlannedWorker receiver = placement.order.findReceiver(shard.index, Availability.AVAILABLE);
+        return receiver != null && receiver.awaitsLeave && WorkerOrder.evaluateMove(standby, receiver) <= 0;
     }
 
     /** On a full worker, a pinned shard displaces any unpinned one, and a moved shard one that balancing has put there. */

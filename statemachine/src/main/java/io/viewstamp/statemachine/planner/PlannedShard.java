@@ -14,6 +14,14 @@ final class PlannedShard {
     @Nullable
     ShardDecision pendingDecision;
 
+    /** The {@link MoveLimit} has admitted the handoff, which is preparing or waits for its release. */
+    boolean isHandoffStarted;
+
+    /** What the {@link MoveLimit} counts for this shard. */
+    byte countedPreparations;
+
+    byte countedReleases;
+
     // Placement changes these.
 
     @Nullable
@@ -49,29 +57,45 @@ final class PlannedShard {
 
     /** Returns true if the assignee's member owns the shard, and no release is requested or decided. */
     boolean isSettled() {
-        return view.ownerId() != 0
-                && view.ownerId() == getAssigneeMemberId()
-                && !view.isReleaseRequested()
-                && (pendingDecision == null || !pendingDecision.getRelease());
+        return isServed() && view.ownerId() == getAssigneeMemberId();
     }
 
     private long getAssigneeMemberId() {
         return assignee == null ? 0 : assignee.view.memberId();
     }
 
-    /** Returns the decision that leads from the logged placement to the intended one, or null if they are equal. */
+    /** Returns true if a release is requested or decided. */
+    boolean isReleasing() {
+        return view.isReleaseRequested() || (pendingDecision != null && pendingDecision.getRelease());
+    }
+
+    /** Returns true if the shard has an owner that may still keep it. */
+    boolean isServed() {
+        return view.ownerId() != 0 && !isReleasing();
+    }
+
+    /** Returns the workers that have a preparation once the pending decision is applied. */
+    List<Long> listPreparingIds() {
+        return pendingDecision == null ? view.preparingIds() : pendingDecision.getPreparingWorkerIdsList();
+    }
+
+    /**
+     * Returns the decision for the intended placement, or null if that is logged.
+     *
+     * @param handsOver the owner, if any, is to release the shard, and the assignee to get it
+     */
     @Nullable
-    ShardDecision createDecision() {
+    ShardDecision createDecision(boolean handsOver, List<Long> preparingIds) {
         long memberId = getAssigneeMemberId();
-        boolean isSettled = isSettled();
-        long successorId = isSettled ? 0 : memberId;
-        boolean needsRelease = view.ownerId() != 0 && !isSettled && !view.isReleaseRequested();
+        long successorId = handsOver ? memberId : 0;
+        boolean needsRelease = handsOver && view.ownerId() != 0 && !view.isReleaseRequested();
         if (pendingDecision == null
                 && !needsRelease
                 && !view.isDeclined()
                 && view.assigneeId() == getAssigneeId()
                 && view.successorId() == successorId
-                && view.formerWorkerIds().equals(formerWorkerIds)) {
+                && view.formerWorkerIds().equals(formerWorkerIds)
+                && view.preparingIds().equals(preparingIds)) {
             return null;
         }
         ShardDecision decision = ShardDecision.newBuilder()
@@ -82,6 +106,7 @@ final class PlannedShard {
                 .setRelease(needsRelease)
                 .setGrant(successorId != 0)
                 .addAllFormerWorkerIds(formerWorkerIds)
+                .addAllPreparingWorkerIds(preparingIds)
                 .build();
         return decision.equals(pendingDecision) ? null : decision;
     }

@@ -30,6 +30,9 @@ final class PlannedWorker {
     /** Set by {@link DuplicateWorkers}. */
     boolean isBalancingDeferred;
 
+    /** Set by {@link Rollout}: the worker is new, and waits for the shards of one that leaves. */
+    boolean awaitsLeave;
+
     boolean isRanked;
 
     PlannedWorker(WorkerView view, WorkerOrder order) {
@@ -48,6 +51,10 @@ final class PlannedWorker {
 
     int getLoadInOtherSets() {
         return total.getShardCount() - shards.getCount();
+    }
+
+    String getZone() {
+        return view.options().zone();
     }
 
     int getMaxShards() {
@@ -69,7 +76,7 @@ final class PlannedWorker {
 
     /** Returns true if the worker may receive a shard that another worker could keep. */
     boolean acceptsMoves() {
-        return isAtLeast(Availability.AVAILABLE) && !isBalancingDeferred;
+        return isAtLeast(Availability.AVAILABLE) && !isBalancingDeferred && !awaitsLeave;
     }
 
     boolean isAtLeast(Availability availability) {

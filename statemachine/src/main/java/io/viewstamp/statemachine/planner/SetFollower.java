@@ -25,7 +25,7 @@ final class SetFollower {
         planner.updateSet(ShardSetViews.readSet(shardSet));
         planner.deferBalancing(nowMillis);
         for (long id : ShardSetViews.listWorkerIds(shardSet)) {
-            planner.restoreWorker(requireNonNull(ShardSetViews.readWorker(shardSet, id)));
+            planner.restoreWorker(requireNonNull(ShardSetViews.readWorker(shardSet, id)), nowMillis);
         }
         changedIndexes.set(0, shardSet.elections.size());
     }
@@ -48,7 +48,7 @@ final class SetFollower {
                 index = changedIndexes.nextSetBit(index + 1)) {
             changedIndexes.clear(index);
             if (index < shardSet.elections.size()) {
-                planner.updateShard(index, ShardSetViews.readShard(shardSet, index));
+                planner.updateShard(index, ShardSetViews.readShard(shardSet, index), nowMillis);
                 passedCount++;
             }
         }

@@ -30,6 +30,8 @@ final class SetPlanner {
     private final CountBalancer balancer;
     private final DuplicateWorkers duplicates = new DuplicateWorkers();
     private final JoinWindow joins = new JoinWindow();
+    private final Rollout rollout = new Rollout();
+    private final DecisionWriter writer;
 
     /** The shards to which the rules must be applied again. */
     private final BitSet unreviewedIndexes = new BitSet();
@@ -51,20 +53,32 @@ final class SetPlanner {
         placement = new Placement(loads);
         rules = new PlacementRules(placement);
         balancer = new CountBalancer(placement);
+        writer = new DecisionWriter(placement);
     }
 
     void updateSet(SetView view) {
         hadNoMember = memberCount == 0;
         memberCount = view.memberCount();
+        List<PlannedShard> removedShards = List.copyOf(placement.shards.subList(
+                Math.min(view.electionCount(), placement.shards.size()), placement.shards.size()));
         placement.resize(view.shardCount(), view.electionCount());
+        removedShards.forEach(writer::onShardRemoved);
+        writer.limit.setMaxMoves(view.settings().getMaxMoves(), placement.changedIndexes);
+        writer.standbys.setStandbyCount(view.settings().getStandbyCount());
     }
 
     /** Adds a worker that had joined before this planner started. */
-    void restoreWorker(WorkerView view) {
+    void restoreWorker(WorkerView view, long nowMillis) {
         PlannedWorker worker = placement.addWorker(view);
         changedWorkers.add(worker);
+        rollout.countMember(worker, 1);
+        writer.standbys.updateWorker(worker);
         if (view.memberId() != 0) {
             duplicates.addWorker(worker);
+            // Workers are restored in the order of their first joins, so this one may still have been waiting.
+            if (rollout.hasMixedVersions()) {
+                rollout.startWait(worker, nowMillis);
+            }
         }
     }
 
@@ -92,8 +106,14 @@ final class SetPlanner {
             if (view.memberId() != formerMemberId) {
                 duplicates.removeWorker(worker);
             }
+            rollout.countMember(worker, -1);
             placement.setView(worker, view);
         }
+        rollout.countMember(worker, 1);
+        if (view.memberId() != 0 && formerMemberId == 0) {
+            rollout.startWait(worker, nowMillis);
+        }
+        writer.standbys.updateWorker(worker);
         if (view.memberId() != 0 && view.memberId() != formerMemberId) {
             duplicates.addWorker(worker);
         }
@@ -110,6 +130,9 @@ final class SetPlanner {
             newWorkers.remove(worker);
             probationWorkers.remove(worker);
             duplicates.removeWorker(worker);
+            rollout.countMember(worker, -1);
+            rollout.endWait(worker);
+            writer.standbys.removeWorker(worker);
             placement.removeWorker(worker);
         }
     }
@@ -125,8 +148,9 @@ final class SetPlanner {
     }
 
     /** Adopts the replicated placement of a shard, unless a pending decision is about to replace it. */
-    void updateShard(int index, ShardView view) {
+    void updateShard(int index, ShardView view, long nowMillis) {
         PlannedShard shard = placement.shards.get(index);
+        ShardView formerView = shard.view;
         PlannedWorker formerTarget = placement.findWorker(shard.getTargetId());
         if (formerTarget != null
                 && !view.request().equals(shard.view.request())
@@ -144,6 +168,7 @@ final class SetPlanner {
         if (shard.assignee != null && shard.assignee.shards.getCount() > shard.assignee.getMaxShards()) {
             changedWorkers.add(shard.assignee);
         }
+        writer.onViewChanged(shard, formerView, nowMillis);
         unreviewedIndexes.set(index);
     }
 
@@ -175,6 +200,7 @@ final class SetPlanner {
                 nextPlanMillis = balanceCounts(nowMillis);
             }
         }
+        writer.admitWaitingShards();
         BitSet changedIndexes = placement.changedIndexes;
         for (int index = changedIndexes.nextSetBit(0);
                 index >= 0 && decisions.size() < maxCount;
@@ -182,11 +208,18 @@ final class SetPlanner {
             PlannedShard shard = placement.shards.get(index);
             // A free shard that a later call places needs only one decision.
             if (!hasPlaceableShards || shard.assignee != null) {
-                addDecision(shard, decisions);
+                changedIndexes.clear(index);
+                writer.addDecision(shard, decisions);
             }
         }
-        if (!changedIndexes.isEmpty()) {
+        if (!changedIndexes.isEmpty() || writer.limit.canAdmitWaitingShard()) {
             nextPlanMillis = nowMillis;
+            return decisions;
+        }
+        nextPlanMillis = Math.min(nextPlanMillis, writer.addReleases(nowMillis, maxCount, decisions));
+        if (!joins.isOpen(nowMillis)) {
+            writer.standbys.deferSpreading(rollout.hasMixedVersions());
+            nextPlanMillis = Math.min(nextPlanMillis, writer.addStandbys(nowMillis, maxCount, decisions));
         }
         return decisions;
     }
@@ -224,27 +257,19 @@ final class SetPlanner {
         if (joins.isOpen(nowMillis)) {
             return joins.getNextChangeMillis(nowMillis);
         }
+        long waitEndMillis = rollout.endWaits(nowMillis);
         if (nowMillis < nextMoveMillis) {
             return nextMoveMillis;
         }
         for (int stepCount = 0; stepCount < MAX_MOVES_PER_INTERVAL; stepCount++) {
             if (!balancer.tryImprove()) {
                 if (newWorkers.isEmpty()) {
-                    return NEVER;
+                    return waitEndMillis;
                 }
                 balancer.spreadTo(newWorkers.removeFirst());
             }
         }
         nextMoveMillis = nowMillis + MOVE_INTERVAL_MILLIS;
         return nextMoveMillis;
-    }
-
-    private void addDecision(PlannedShard shard, List<ShardDecision> decisions) {
-        placement.changedIndexes.clear(shard.index);
-        ShardDecision decision = shard.createDecision();
-        if (decision != null) {
-            shard.pendingDecision = decision;
-            decisions.add(decision);
-        }
     }
 }

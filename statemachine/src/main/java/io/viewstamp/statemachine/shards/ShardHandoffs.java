@@ -161,8 +161,10 @@ final class ShardHandoffs {
     void endGrant(Election election, @Nullable ShardResignReason reason) {
         Shard shard = shardSet.assignment.shards.get(election.shardIndex);
         ShardMember owner = shardSet.getMember(requireNonNull(election.leader));
-        boolean isUnexplained =
-                reason == ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED && !election.isReleaseRequested;
+        // A leaving or replaced member may release a shard before it is asked.
+        boolean isUnexplained = reason == ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED
+                && !election.isReleaseRequested
+                && owner.worker != null;
         boolean hasFailed = reason == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
                 || (isUnexplained && shard.phase == ShardState.Phase.REGRANTED);
         if (election.isReleaseRequested) {

@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.format.MemberSettings;
+
+import io.viewstamp.protocol.ShardSetSettings;
+
 import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.elections.Election;
 import java.util.List;
@@ -13,7 +17,12 @@ public final class ShardSetViews {
      * @param electionCount exceeds {@code shardCount} while removed shards wait for their release
      * @param memberCount includes members that are leaving or replaced
      */
-    public record SetView(int shardCount, int electionCount, int memberCount) {}
+    public record SetView(int shardCount, int electionCount, int memberCount, ShardSetSettings settings) {}
+
+    /** The options of a worker's present member; see {@code JoinShardSetRequest}. */
+    public record MemberOptions(boolean prepares, String zone, String version) {
+        public static final MemberOptions NONE = new MemberOptions(false, "", "");
+    }
 
     /** See the fields of {@link Worker}. */
     public record WorkerView(
@@ -23,7 +32,8 @@ public final class ShardSetViews {
             long memberId,
             long sessionId,
             Worker.Capacity capacity,
-            Worker.Availability availability) {}
+            Worker.Availability availability,
+ MemberOptions options) {}
 
     /**
      * The worker to which an operator has pinned or moved a shard.
@@ -34,7 +44,14 @@ public final class ShardSetViews {
         public static final OperatorRequest NONE = new OperatorRequest(0, false, 0);
     }
 
-    /** See the fields of {@link Shard}. {@code ownerId} and {@code successorId} are member ids, the others worker ids. */
+    /**
+     * See the fields of {@link Shard}. {@code ownerId} and {@code successorId} are member ids, the others worker ids.
+     *
+     * @param ownerWorkerId for a leaving or replaced owner, the worker with its instance id
+     * @param isOwnerLeaving the owner is leaving, or has been told that it is replaced
+     * @param preparingIds the workers that have a preparation of the shard
+     * @param preparedBits bit {@code i} is set if the preparation at position {@code i} is complete
+     */
     public record ShardView(
             long token,
             long ownerId,
@@ -44,9 +61,22 @@ public final class ShardSetViews {
             List<Long> formerWorkerIds,
             OperatorRequest request,
             boolean hasFailed,
-            boolean isDeclined) {
+            boolean isDeclined,
+ long ownerWorkerId,
+ boolean isOwnerLeaving,
+ List<Long> preparingIds,
+ int preparedBits) {
         public static final ShardView UNASSIGNED =
-                new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false);
+                new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false, 0, false, List.of(), 0);
+
+        public boolean hasPreparation(long workerId) {
+            return preparingIds.contains(workerId);
+        }
+
+        public boolean isPrepared(long workerId) {
+            int position = preparedBits == 0 ? -1 : preparingIds.indexOf(workerId);
+            return position >= 0 && (preparedBits >> position & 1) != 0;
+        }
     }
 
     private ShardSetViews() {}
@@ -55,7 +85,8 @@ public final class ShardSetViews {
         return new SetView(
                 shardSet.getShardCount(),
                 shardSet.elections.size(),
-                shardSet.getMembers().size());
+                shardSet.getMembers().size(),
+ shardSet.table.settings.getSettings(shardSet.name));
     }
 
     public static long[] listWorkerIds(ManagedShardSet shardSet) {
@@ -76,17 +107,27 @@ public final class ShardSetViews {
                         worker.getMemberId(),
                         worker.member == null ? 0 : worker.member.session.id,
                         worker.capacity,
-                        worker.availability);
+                        worker.availability,
+                        worker.member == null ? MemberOptions.NONE : readOptions(worker.member.settings));
+    }
+
+    private static MemberOptions readOptions(MemberSettings settings) {
+        MemberOptions options = new MemberOptions(settings.getPrepares(), settings.getZone(), settings.getVersion());
+        return options.equals(MemberOptions.NONE) ? MemberOptions.NONE : options;
     }
 
     public static ShardView readShard(ManagedShardSet shardSet, int index) {
         Shard shard = shardSet.assignment.shards.get(index);
         Election election = shardSet.elections.get(index);
+        ShardMember owner = election.leader == null ? null : shardSet.getMember(election.leader);
+        List<Preparations.Preparation> preparations = shardSet.preparations.getPreparations(index);
+        int preparedBits = 0;
+        for (int position = 0; position < preparations.size(); position++) {
+            preparedBits |= preparations.get(position).isComplete ? 1 << position : 0;
+        }
         return new ShardView(
                 election.token,
-                election.leader == null
-                        ? 0
-                        : shardSet.getMember(election.leader).settings.getId(),
+                owner == null ? 0 : owner.settings.getId(),
                 election.isReleaseRequested,
                 shard.assignee == null ? 0 : shard.assignee.id,
                 shard.successorId,
@@ -95,6 +136,22 @@ public final class ShardSetViews {
                         : shard.formerWorkers.stream().map(worker -> worker.id).toList(),
                 ((DecidedAssignment) shardSet.assignment).getOperatorRequest(shard),
                 shard.hasFailed,
-                shard.isDeclined);
+                shard.isDeclined,
+                owner == null ? 0 : findWorkerId(shardSet, owner),
+                owner != null && owner.worker == null && shardSet.takeovers.findWorker(owner) == null,
+                preparations.isEmpty()
+                        ? List.of()
+                        : preparations.stream()
+                                .map(preparation -> preparation.getWorker().id)
+                                .toList(),
+                preparedBits);
+    }
+
+    private static long findWorkerId(ManagedShardSet shardSet, ShardMember member) {
+        String instanceId = member.settings.getInstanceId();
+        Worker worker = member.worker != null || instanceId.isEmpty()
+                ? member.worker
+                : shardSet.workers.findWorker(instanceId, ByteString.EMPTY);
+        return worker == null ? 0 : worker.id;
     }
 }

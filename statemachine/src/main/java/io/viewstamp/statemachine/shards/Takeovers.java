@@ -65,15 +65,18 @@ final class Takeovers {
 
     /** Tells {@code member} that it is replaced, if it has a successor. */
     void completeTakeover(ShardMember member) {
-        if (cancelTakeover(member) != null) {
+        if (removeTakeover(member) != null) {
             member.isReplaced = true;
             shardSet.table.changes.replacedSessions.add(member.session);
         }
     }
 
-    /** Makes a predecessor an ordinary leaving member. Returns its takeover, or null if {@code member} is none. */
-    @Nullable
-    Takeover cancelTakeover(ShardMember member) {
+    /** Makes {@code member} an ordinary leaving member, if it has a successor. */
+    void cancelTakeover(ShardMember member) {
+        removeTakeover(member);
+    }
+
+    private @Nullable Takeover removeTakeover(ShardMember member) {
         Takeover takeover = takeovers.remove(member);
         if (takeover != null) {
             predecessors.computeIfPresent(
@@ -90,7 +93,7 @@ final class Takeovers {
             return false;
         }
         ShardMember predecessor = members.last();
-        Takeover takeover = requireNonNull(cancelTakeover(predecessor));
+        Takeover takeover = requireNonNull(removeTakeover(predecessor));
         shardSet.assignment.setCapacity(worker, takeover.capacity());
         worker.rejoinTimeoutMillis = takeover.rejoinTimeoutMillis();
         predecessor.isReinstated = true;

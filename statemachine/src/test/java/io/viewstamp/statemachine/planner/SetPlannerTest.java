@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.statemachine.shards.ShardSetViews.MemberOptions;
+
+import io.viewstamp.protocol.ShardSetSettings;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,7 +34,7 @@ class SetPlannerTest {
                 isPresent ? id : 0,
                 isPresent ? id : 0,
                 UNLIMITED,
-                isPresent ? Availability.AVAILABLE : Availability.UNAVAILABLE);
+                isPresent ? Availability.AVAILABLE : Availability.UNAVAILABLE, MemberOptions.NONE);
     }
 
     private static ShardView createShard(long workerId, boolean isOwned) {
@@ -43,18 +47,18 @@ class SetPlannerTest {
                 List.of(),
                 OperatorRequest.NONE,
                 false,
-                false);
+                false, isOwned ? workerId : 0, false, List.of(), 0);
     }
 
     /** Returns the planner of a balanced set, in which worker {@code index % workerCount + 1} owns each shard. */
     private static SetPlanner createPlanner(int shardCount, int workerCount) {
         SetPlanner planner = new SetPlanner(new NamespaceLoads());
-        planner.updateSet(new SetView(shardCount, shardCount, workerCount));
+        planner.updateSet(new SetView(shardCount, shardCount, workerCount, ShardSetSettings.getDefaultInstance()));
         for (int id = 1; id <= workerCount; id++) {
-            planner.restoreWorker(createWorker(id, true));
+            planner.restoreWorker(createWorker(id, true), 0);
         }
         for (int index = 0; index < shardCount; index++) {
-            planner.updateShard(index, createShard(index % workerCount + 1, true));
+            planner.updateShard(index, createShard(index % workerCount + 1, true), 0);
         }
         do {
             assertThat(planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS)).isEmpty();
@@ -65,7 +69,7 @@ class SetPlannerTest {
     private static List<ShardDecision> failWorker(SetPlanner planner, int id, int shardCount, int workerCount) {
         planner.updateWorker(createWorker(id, false), 0);
         for (int index = id - 1; index < shardCount; index += workerCount) {
-            planner.updateShard(index, createShard(id, false));
+            planner.updateShard(index, createShard(id, false), 0);
         }
         return planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS);
     }

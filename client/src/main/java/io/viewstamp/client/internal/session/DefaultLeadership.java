@@ -42,6 +42,11 @@ public final class DefaultLeadership implements Leadership {
         /** Runs on the loop once the application has stopped; must cause {@code released} to fire. */
         void release(Signal released);
 
+        /** True if the grant stays valid while its session is closing. Callable from any thread. */
+        default boolean outlastsClose() {
+            return false;
+        }
+
         /** True if an explicit resignation need not wait for the listeners, which may be its caller. */
         boolean resignsImmediately();
 
@@ -86,6 +91,9 @@ public final class DefaultLeadership implements Leadership {
     @Override
     public boolean isLeader() {
         LossReason reason = session.findLossReason(context.getNowNanos());
+        if (reason == LossReason.RESIGNED && holder.outlastsClose()) {
+            reason = session.findExpiryReason();
+        }
         if (reason != null) {
             requestLoss(reason);
         }

@@ -328,9 +328,9 @@ public final class DefaultSession implements Session {
                 });
     }
 
-    /** Like {@link #releaseGrants}, but sends nothing once the session is closing, which ends the grants too. */
+    /** Like {@link #releaseGrants}, but sends nothing if a close is about to end the grants too. */
     public void releaseGrantsUnlessClosing(Command command, LongConsumer onRevision, Signal released) {
-        if (isOpen()) {
+        if (isOpen() || shards.awaitsSuccessors()) {
             releaseGrants(command, onRevision, released);
         } else {
             ended.addListener(released::fire);
@@ -382,6 +382,8 @@ public final class DefaultSession implements Session {
         }
         hasEnded = true;
         stopLeading(reason);
+        shards.loseShards(Objects.requireNonNull(stopReason.get()));
+        shards.endPreparations();
         stopRenewing();
         ended.fire(
                 failure == null || isSessionGone(failure)
@@ -429,6 +431,7 @@ public final class DefaultSession implements Session {
     public void dispatchUpdate(GrantsUpdate update) {
         update.getReplacedMembershipsList().forEach(shards::onReplaced);
         update.getGrantsList().forEach(this::dispatchGrant);
+        shards.updatePreparations(update);
     }
 
     private void dispatchGrant(Grant grant) {
@@ -453,7 +456,6 @@ public final class DefaultSession implements Session {
             candidacy.loseLeadership(firstReason);
             candidacy.fail(createEndedFailure());
         }
-        shards.loseShards(firstReason);
     }
 
     private void stopRenewing() {

@@ -1,5 +1,7 @@
 package io.viewstamp.client.internal.session;
 
+import io.viewstamp.protocol.GrantsUpdate;
+
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
@@ -24,6 +26,14 @@ public interface SessionShards {
 
     /** Ignores a grant that names no shard of a joined set. */
     public void onGrant(Grant grant);
+
+    /** Applies the preparations of {@code update}, after its grants. */
+    void updatePreparations(GrantsUpdate update);
+
+    void endPreparations();
+
+    /** True if a close would go on serving shards until their successors have prepared them. */
+    boolean awaitsSuccessors();
 
     public void onReplaced(ReplacedMembership replaced);
 

@@ -1,5 +1,9 @@
 package io.viewstamp.client.internal.shardset;
 
+import io.viewstamp.protocol.ShardSetSettings;
+
+import io.viewstamp.client.ShardSetConfiguration;
+
 import io.viewstamp.client.ShardSetAdmin;
 import io.viewstamp.client.Utf8;
 import io.viewstamp.protocol.Command;
@@ -14,6 +18,14 @@ public record DefaultShardSetAdmin(String shardSet, Function<Command.Builder, Co
     @Override
     public CompletableFuture<Long> resizeAsync(int shardCount) {
         return executeRequest(ManageShardSetRequest.newBuilder().setResize(shardCount));
+    }
+
+    @Override
+    public CompletableFuture<Long> configureAsync(ShardSetConfiguration configuration) {
+        ShardSetSettings.Builder settings = ShardSetSettings.newBuilder();
+        configuration.getStandbyCount().ifPresent(settings::setStandbyCount);
+        configuration.getMaxMoves().ifPresent(settings::setMaxMoves);
+        return executeRequest(ManageShardSetRequest.newBuilder().setConfigure(settings));
     }
 
     @Override

@@ -1,5 +1,11 @@
 package io.viewstamp.client.internal.worker;
 
+import io.viewstamp.protocol.PreparationList;
+
+import io.viewstamp.protocol.Limits;
+
+import java.time.Duration;
+
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
@@ -95,6 +101,15 @@ final class DefaultShardMembership implements ShardMembership {
     /** Null without an instance id. */
     private @Nullable ProcessRecord process;
 
+    private final MemberPreparations preparations = new MemberPreparations(this);
+    private final Duration leaveTimeout;
+
+    /** Ends the wait for successors. */
+    private final DeadlineTimer leaveTimer;
+
+    /** A leave keeps each grant valid until its release is requested. False before the join's result and after the timeout. */
+    private volatile boolean awaitsSuccessors;
+
     private boolean joinSent;
     private boolean isMember;
     private boolean leaving;
@@ -117,6 +132,10 @@ final class DefaultShardMembership implements ShardMembership {
         this.setId = new ShardRegistry.SetId(session.getNamespace().getChannel().getName(), shardSet);
         this.options = options;
         this.deliveryTimer = new DeadlineTimer(session.getContext().getRuntime(), this::declineUndeliveredShards);
+        this.leaveTimeout = options.getLeaveTimeout()
+                .orElse(Duration.ofMillis(join.getPrepares() ? Limits.DEFAULT_LEAVE_TIMEOUT_MILLIS : 0));
+        this.leaveTimer =
+                new DeadlineTimer(session.getContext().getRuntime(), () -> leaveWithReason(LossReason.RESIGNED));
     }
 
     @Override
@@ -159,6 +178,7 @@ final class DefaultShardMembership implements ShardMembership {
     @Override
     public CompletableFuture<Void> leaveAfterFailureAsync() {
         hasFailed = true;
+        awaitsSuccessors = false;
         return leaveAsync();
     }
 
@@ -174,7 +194,9 @@ final class DefaultShardMembership implements ShardMembership {
                         () -> registry.createHangSignal(
                                 other -> session.equals(other.session) && setId.equals(other.setId)),
                         ShardCallbackQueue.isCallbackBlocking(this::equals));
-        holders.values().forEach(holder -> holder.getOwnership().requestLoss(LossReason.RESIGNED));
+        if (!awaitsSuccessors) {
+            holders.values().forEach(holder -> holder.getOwnership().requestLoss(LossReason.RESIGNED));
+        }
         return future;
     }
 
@@ -188,6 +210,21 @@ final class DefaultShardMembership implements ShardMembership {
 
     ShardOptions getOptions() {
         return options;
+    }
+
+    MemberPreparations getPreparations() {
+        return preparations;
+    }
+
+    /** Callable from any thread. */
+    boolean awaitsSuccessors() {
+        return awaitsSuccessors;
+    }
+
+    void updatePreparations(PreparationList list, boolean isComplete) {
+        if (joinSent && !leaving && join.getPrepares()) {
+            preparations.applyList(list, isComplete);
+        }
     }
 
     ShardListener getListener() {
@@ -293,7 +330,13 @@ final class DefaultShardMembership implements ShardMembership {
         if (process != null && info != null && !leaving && session.findExpiryReason() == null) {
             process.recordOrderlyLeave(setId);
         }
-        leaveWithReason(LossReason.RESIGNED);
+        if (awaitsSuccessors && !runningHolders.isEmpty()) {
+            leaveTimer.wakeAt(session.getContext().getNowNanos() + leaveTimeout.toNanos());
+            leaving = true;
+            continueLeave();
+        } else {
+            leaveWithReason(LossReason.RESIGNED);
+        }
         return left;
     }
 
@@ -429,6 +472,7 @@ final class DefaultShardMembership implements ShardMembership {
         isMember = true;
         if (result.hasMembership()) {
             info = result.getMembership();
+            awaitsSuccessors = !leaving && !hasFailed && !leaveTimeout.isZero();
             if (process != null) {
                 process.recordMembership(setId, info);
             }
@@ -494,12 +538,16 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void leaveWithReason(LossReason reason) {
         leaving = true;
+        awaitsSuccessors = false;
         continueLeave();
         loseShards(reason);
     }
 
     /** Stops new grants while shards are being released, and leaves afterwards, unless a close will do that. */
     private void continueLeave() {
+        if (leaving) {
+            preparations.endPreparations();
+        }
         if (!leaving || !isMember || leaveSent) {
             return;
         }
@@ -515,6 +563,8 @@ final class DefaultShardMembership implements ShardMembership {
         }
         if (runningHolders.isEmpty()) {
             leaveSent = true;
+            awaitsSuccessors = false;
+            leaveTimer.cancel();
             // A repeated start_leaving_shard_set must not follow the leave, where it could end a later membership.
             Signal.allOf(grantsStopped == null ? List.of() : List.of(grantsStopped))
                     .addListener(failure -> session.releaseGrantsUnlessClosing(

@@ -25,12 +25,13 @@ final class HandoffWarmUp implements ShardListener {
         registry.isWarmedUp = true;
         DefaultSession session = joiningSession.createOfflineSession();
         ShardOptions options = ShardOptions.defaults();
+        HandoffWarmUp listener = new HandoffWarmUp();
         DefaultShardMembership membership = new DefaultShardMembership(
                 session,
                 registry,
-                ShardJoins.createRequest(SHARD_SET, 1, "", options).build(),
+                ShardJoins.createRequest(SHARD_SET, 1, "", options, listener).build(),
                 options,
-                new HandoffWarmUp());
+                listener);
         ((ShardMemberships) session.getShards()).startMembership(SHARD_SET, membership);
         FencingToken token = FencingToken.forShard(SHARD_SET, 0, 1);
         Grant.Builder grant = Grant.newBuilder().setElection(token.election()).setToken(token.token());

@@ -48,6 +48,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     private final int shard;
     private final ShardCallbackQueue queue;
     private final DefaultLeadership ownership;
+    private final @Nullable ShardPreparation preparation;
     private final DeadlineTimer timer;
     private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.AWAITING_PREDECESSORS);
 
@@ -80,6 +81,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
                 FencingToken.forShard(membership.getSetId().shardSet(), shard, token),
                 callback -> queue.submitCallback(this, callback),
                 this);
+        this.preparation = membership.getPreparations().findPreparation(shard);
         this.timer = new DeadlineTimer(context.getRuntime(), this::checkDeadline);
     }
 
@@ -219,6 +221,11 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     }
 
     @Override
+    public boolean outlastsClose() {
+        return membership.awaitsSuccessors();
+    }
+
+    @Override
     public boolean resignsImmediately() {
         return false;
     }
@@ -231,10 +238,13 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     /** Runs on the executor. */
     private void runOnAcquired() {
-        if (ownership.isLeader()
-                && phase.compareAndSet(Phase.QUEUED, Phase.ACQUIRED)
-                && !SerialExecutor.runListener(
-                        () -> membership.getListener().onAcquired(shard, ownership.getToken()))) {
+        if (!ownership.isLeader() || !phase.compareAndSet(Phase.QUEUED, Phase.ACQUIRED)) {
+            return;
+        }
+        if (preparation != null) {
+            preparation.markAcquired();
+        }
+        if (!SerialExecutor.runListener(() -> membership.getListener().onAcquired(shard, ownership.getToken()))) {
             context.runOnLoop(this::failAcquisition);
         }
     }
@@ -299,7 +309,11 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     /** The time without progress after which the queue counts as hung. */
     private long getHangTimeoutNanos() {
-        return Math.max(MIN_HANG_TIMEOUT_NANOS, getReleaseTimeoutNanos());
+        long timeoutNanos = Math.max(MIN_HANG_TIMEOUT_NANOS, getReleaseTimeoutNanos());
+        // The acquisition may wait for an onPrepare that began before the shard lost its owner.
+        return preparation == null || isReleasing
+                ? timeoutNanos
+                : Math.max(timeoutNanos, membership.getOptions().getPreparationTimeout().toNanos());
     }
 
     private long getReleaseTimeoutNanos() {

@@ -1,5 +1,9 @@
 package io.viewstamp.client.internal.worker;
 
+import io.viewstamp.protocol.PreparationList;
+
+import io.viewstamp.protocol.GrantsUpdate;
+
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
@@ -44,7 +48,7 @@ public final class ShardMemberships implements SessionShards {
     public CompletableFuture<ShardMembership> joinShardSet(
             String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
         ShardJoins.checkListener(listener);
-        JoinShardSetRequest join = ShardJoins.createRequest(shardSet, shardCount, workerName, options)
+        JoinShardSetRequest join = ShardJoins.createRequest(shardSet, shardCount, workerName, options, listener)
                 .setSession(session.getReference())
                 .build();
         DefaultShardMembership membership = new DefaultShardMembership(session, registry, join, options, listener);
@@ -75,6 +79,30 @@ public final class ShardMemberships implements SessionShards {
         if (shard != null) {
             shard.membership().onGrant(shard.index(), grant);
         }
+    }
+
+    @Override
+    public void updatePreparations(GrantsUpdate update) {
+        boolean isComplete = update.getListsAllPreparations();
+        Map<String, DefaultShardMembership> unlisted = new LinkedHashMap<>(isComplete ? memberships : Map.of());
+        for (PreparationList list : update.getPreparationsList()) {
+            DefaultShardMembership membership = memberships.get(list.getShardSet());
+            if (membership != null) {
+                membership.updatePreparations(list, isComplete);
+                unlisted.remove(list.getShardSet());
+            }
+        }
+        unlisted.values().forEach(membership -> membership.getPreparations().endPreparations());
+    }
+
+    @Override
+    public void endPreparations() {
+        memberships.values().forEach(membership -> membership.getPreparations().endPreparations());
+    }
+
+    @Override
+    public boolean awaitsSuccessors() {
+        return memberships.values().stream().anyMatch(DefaultShardMembership::awaitsSuccessors);
     }
 
     @Override

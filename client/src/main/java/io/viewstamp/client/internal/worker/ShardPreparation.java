@@ -1,0 +1,96 @@
+package io.viewstamp.client.internal.worker;
+
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the listener for one preparation of a shard: {@code onPrepare}, and then {@code onDiscard} unless {@code onAcquired}
+ * has followed. All three share the shard's queue. Confined to the loop, except where stated.
+ */
+final class ShardPreparation implements ShardCallbackQueue.Owner {
+    private enum Phase {
+        QUEUED,
+        /** {@code onPrepare} has been called, so {@code onAcquired} or {@code onDiscard} must be. */
+        STARTED,
+        /** The listener has nothing to discard. */
+        ENDED
+    }
+
+    final int shard;
+    final long id;
+    private final DefaultShardMembership membership;
+    private final ShardCallbackQueue queue;
+    private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.QUEUED);
+
+    ShardPreparation(DefaultShardMembership membership, int shard, long id) {
+        this.membership = membership;
+        this.shard = shard;
+        this.id = id;
+        this.queue = membership.getRegistry().retainQueue(membership, shard);
+    }
+
+    @Override
+    public DefaultShardMembership getMembership() {
+        return membership;
+    }
+
+    @Override
+    public boolean isOverdue() {
+        return false;
+    }
+
+    /** The set's preparation timeout ends a preparation that cannot start. */
+    @Override
+    public void onQueueBlocked() {}
+
+    /** On the loop, {@code onReturned} runs when the callback has returned, and {@code onResult} gets true for a success. */
+    void start(Runnable onReturned, Consumer<Boolean> onResult) {
+        queue.submitCallback(this, () -> {
+            if (phase.compareAndSet(Phase.QUEUED, Phase.STARTED)
+                    && !SerialExecutor.runListener(() -> runOnPrepare(onResult))) {
+                runOnLoop(() -> onResult.accept(false));
+            }
+            runOnLoop(onReturned);
+        });
+    }
+
+    private void runOnPrepare(Consumer<Boolean> onResult) {
+        CompletionStage<?> prepared = membership.getListener().onPrepareAsync(shard);
+        Objects.requireNonNull(prepared, "onPrepareAsync returned null").whenComplete((result, error) -> {
+            if (error != null && phase.get() == Phase.STARTED) {
+                LoggerFactory.getLogger(ShardPreparation.class).error("cannot prepare shard={}", shard, error);
+            }
+            runOnLoop(() -> onResult.accept(error == null));
+        });
+    }
+
+    /** Records that {@code onAcquired} takes over the prepared state. Runs on the executor. */
+    void markAcquired() {
+        phase.set(Phase.ENDED);
+    }
+
+    /** Call this once, after any {@code onAcquired} that may take over the state has been queued. */
+    void end() {
+        phase.compareAndSet(Phase.QUEUED, Phase.ENDED);
+        queue.submitCallback(this, () -> {
+            if (phase.getAndSet(Phase.ENDED) == Phase.STARTED) {
+                SerialExecutor.runListener(() -> membership.getListener().onDiscard(shard));
+            }
+            runOnLoop(() -> membership.getRegistry().releaseQueue(membership, shard));
+        });
+    }
+
+    /** A close does not wait for preparations, so the application may have shut the event loop down. */
+    private void runOnLoop(Runnable task) {
+        try {
+            membership.getSession().getContext().runOnLoop(task);
+        } catch (RejectedExecutionException e) {
+            LoggerFactory.getLogger(ShardPreparation.class).debug("the preparation of shard={} outlasted the client", shard, e);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.statemachine.format.ShardDecision;
+import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
+import io.viewstamp.statemachine.shards.Worker.Availability;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns the intended assignee of each shard into decisions. An owned shard moves in steps: it waits for the {@link
+ * MoveLimit}, its assignee prepares it, the {@link ReleasePacer} selects it, and its owner is asked to release it. An
+ * assignee that does not prepare skips the two middle steps, and a shard without an owner skips all.
+ */
+final class DecisionWriter {
+    /** Bounds the time for which one call occupies the event loop. */
+    private static final int MAX_STANDBY_REVIEWS_PER_CALL = 1024;
+
+    private enum Step {
+        /** No handoff is intended, or it has not started. */
+        NONE,
+        PREPARE,
+        /** Also the step of a shard that is free or being released, which needs only the grant. */
+        RELEASE
+    }
+
+    final MoveLimit limit = new MoveLimit();
+    final Standbys standbys;
+    private final Placement placement;
+    private final ReleasePacer pacer = new ReleasePacer();
+
+    DecisionWriter(Placement placement) {
+        this.placement = placement;
+        this.standbys = new Standbys(placement);
+    }
+
+    /** Call this after {@code shard} has got a new view, and the placement that follows from it. */
+    void onViewChanged(PlannedShard shard, ShardView formerView, long nowMillis) {
+        if (shard.pendingDecision == null) {
+            long assigneeId = shard.getAssigneeId();
+            shard.isHandoffStarted = shard.view.hasPreparation(assigneeId)
+                    && (shard.isHandoffStarted || !shard.view.isPrepared(assigneeId));
+        }
+        if (!shard.isReleasing()) {
+            pacer.onReleaseEnded(shard.index);
+        }
+        limit.countMoves(shard);
+        standbys.countStandbys(shard);
+        standbys.recordFailure(shard, formerView, nowMillis);
+    }
+
+    void onShardRemoved(PlannedShard shard) {
+        pacer.onReleaseEnded(shard.index);
+        pacer.setReady(shard, false);
+        limit.removeShard(shard);
+        standbys.countStandbys(shard);
+    }
+
+    /** Adds the decision that leads from the logged placement of {@code shard} towards the intended one, if they differ. */
+    void addDecision(PlannedShard shard, List<ShardDecision> decisions) {
+        addDecision(shard, selectStep(shard), standbys.listKeptStandbys(shard), decisions);
+        standbys.markShard(shard);
+    }
+
+    /** Adds the releases of prepared shards that are due, and returns the time of the next ones. */
+    long addReleases(long nowMillis, int maxCount, List<ShardDecision> decisions) {
+        for (PlannedShard shard : pacer.selectReleases(nowMillis, maxCount - decisions.size())) {
+            addDecision(shard, Step.RELEASE, standbys.listKeptStandbys(shard), decisions);
+        }
+        return pacer.getNextRoundMillis();
+    }
+
+    /** Adds the decisions that build or replace standbys, and returns the time of the next ones. */
+    long addStandbys(long nowMillis, int maxCount, List<ShardDecision> decisions) {
+        standbys.markDueShards(nowMillis);
+        for (int count = 0; count < MAX_STANDBY_REVIEWS_PER_CALL && decisions.size() < maxCount; count++) {
+            // The view of a completed move starts the next call.
+            if (limit.getFreeCount() == 0) {
+                return SetPlanner.NEVER;
+            }
+            PlannedShard shard = standbys.pollDueShard();
+            if (shard == null) {
+                return standbys.getNextDueMillis();
+            }
+            if (shard.isSettled()) {
+                addDecision(shard, Step.NONE, standbys.selectStandbys(shard, nowMillis), decisions);
+            }
+        }
+        return nowMillis;
+    }
+
+    private Step selectStep(PlannedShard shard) {
+        PlannedWorker assignee = shard.assignee;
+        boolean prepares = assignee != null && assignee.view.options().prepares();
+        boolean isPrepared = shard.view.isPrepared(shard.getAssigneeId());
+        Step step;
+        limit.removeWaitingShard(shard);
+        if (shard.isSettled()) {
+            step = Step.NONE;
+        } else if (shard.view.ownerId() == 0 || shard.isReleasing() || assignee == null) {
+            step = Step.RELEASE;
+        } else if (prepares && !canPrepare(assignee, shard)) {
+            step = Step.NONE;
+        } else if (!shard.isHandoffStarted
+                && !shard.view.isOwnerLeaving()
+                && !limit.tryStart(shard, prepares && !isPrepared)) {
+            step = Step.NONE;
+        } else {
+            step = prepares ? Step.PREPARE : Step.RELEASE;
+        }
+        shard.isHandoffStarted = step == Step.PREPARE;
+        pacer.setReady(shard, step == Step.PREPARE && isPrepared);
+        return step;
+    }
+
+    /** The state machine starts no preparation on a worker that is backing off. */
+    private static boolean canPrepare(PlannedWorker worker, PlannedShard shard) {
+        return worker.isAtLeast(Availability.PROBATION) || shard.view.hasPreparation(worker.getId());
+    }
+
+    private void addDecision(PlannedShard shard, Step step, List<Long> standbyIds, List<ShardDecision> decisions) {
+        List<Long> preparingIds = standbyIds;
+        long assigneeId = shard.getAssigneeId();
+        if (step == Step.PREPARE || shard.listPreparingIds().contains(assigneeId)) {
+            preparingIds = new ArrayList<>(standbyIds);
+            preparingIds.add(assigneeId);
+        }
+        ShardDecision decision = shard.createDecision(step == Step.RELEASE, preparingIds);
+        if (decision != null) {
+            shard.pendingDecision = decision;
+            decisions.add(decision);
+        }
+        limit.countMoves(shard);
+        standbys.countStandbys(shard);
+    }
+
+    /** Marks as many waiting shards as changed as the limit has capacity for. */
+    void admitWaitingShards() {
+        limit.admitWaitingShards(placement.changedIndexes);
+    }
+}

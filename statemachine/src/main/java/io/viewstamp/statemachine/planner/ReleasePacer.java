@@ -1,0 +1,98 @@
+package io.viewstamp.statemachine.planner;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Releases prepared shards in rounds, with few shards per owner and successor in each. A shard is served while it waits
+ * here, and unserved while it waits behind other releases in its owner or behind other grants in its successor. See
+ * journal/decisions/warm-handoffs.md.
+ */
+final class ReleasePacer {
+    /** After this time the next round starts although releases are outstanding. */
+    private static final long ROUND_TIMEOUT_MILLIS = 100;
+
+    /** A worker's quota per round is at least its ready shards divided by this. */
+    private static final int MAX_ROUND_COUNT = 256;
+
+    private Set<PlannedShard> readyShards = new LinkedHashSet<>();
+
+    /** The outstanding releases of the last round. */
+    private IntSet releasingIndexes = new IntOpenHashSet(0);
+
+    private long roundEndMillis;
+
+    /** Doubles with each round that times out, because slow releases are bound by the application and not by queues. */
+    private int slowReleaseQuota = 1;
+
+    /** Never falls while shards are ready, so that their number falls linearly. */
+    private int backlogQuota = 1;
+
+    void setReady(PlannedShard shard, boolean isReady) {
+        if (isReady) {
+            readyShards.add(shard);
+        } else if (!readyShards.isEmpty()) {
+            readyShards.remove(shard);
+        }
+    }
+
+    void onReleaseEnded(int index) {
+        releasingIndexes.remove(index);
+    }
+
+    /** Returns up to {@code maxCount} shards to release now. */
+    List<PlannedShard> selectReleases(long nowMillis, int maxCount) {
+        if (readyShards.isEmpty() || maxCount == 0 || nowMillis < getNextRoundMillis()) {
+            return List.of();
+        }
+        slowReleaseQuota = releasingIndexes.isEmpty() ? 1 : Math.min(2 * slowReleaseQuota, maxCount);
+        backlogQuota = Math.max(backlogQuota, Math.ceilDiv(findLargestBacklog(), MAX_ROUND_COUNT));
+        int quota = Math.max(slowReleaseQuota, backlogQuota);
+        Long2IntOpenHashMap countsByOwner = new Long2IntOpenHashMap();
+        Long2IntOpenHashMap countsBySuccessor = new Long2IntOpenHashMap();
+        List<PlannedShard> selected = new ArrayList<>();
+        releasingIndexes = new IntOpenHashSet();
+        for (PlannedShard shard : readyShards) {
+            if (selected.size() < maxCount
+                    && countsByOwner.get(shard.view.ownerId()) < quota
+                    && countsBySuccessor.get(shard.getAssigneeId()) < quota) {
+                countsByOwner.addTo(shard.view.ownerId(), 1);
+                countsBySuccessor.addTo(shard.getAssigneeId(), 1);
+                selected.add(shard);
+                releasingIndexes.add(shard.index);
+            }
+        }
+        selected.forEach(readyShards::remove);
+        roundEndMillis = nowMillis + ROUND_TIMEOUT_MILLIS;
+        if (readyShards.isEmpty()) {
+            // A hash set keeps the largest table that it ever had.
+            readyShards = new LinkedHashSet<>();
+            backlogQuota = 1;
+        }
+        return selected;
+    }
+
+    private int findLargestBacklog() {
+        Long2IntOpenHashMap countsByOwner = new Long2IntOpenHashMap();
+        Long2IntOpenHashMap countsBySuccessor = new Long2IntOpenHashMap();
+        int largestCount = 0;
+        for (PlannedShard shard : readyShards) {
+            largestCount = Math.max(largestCount, countsByOwner.addTo(shard.view.ownerId(), 1) + 1);
+            largestCount = Math.max(largestCount, countsBySuccessor.addTo(shard.getAssigneeId(), 1) + 1);
+        }
+        return largestCount;
+    }
+
+    /** Returns when the next round starts if no release ends, or {@link SetPlanner#NEVER}. */
+    long getNextRoundMillis() {
+        if (readyShards.isEmpty()) {
+            return SetPlanner.NEVER;
+        }
+        return releasingIndexes.isEmpty() ? Long.MIN_VALUE : roundEndMillis;
+    }
+}
