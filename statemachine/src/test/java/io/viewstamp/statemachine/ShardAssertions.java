@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.ShardSetInfo;
@@ -33,6 +35,56 @@ public final class ShardAssertions {
                 }
             }
         }
+    }
+
+    /**
+     * No preparation is incomplete or in excess. An owned shard lacks a standby, or has one in its owner's zone, only if
+     * every better worker is at its maximum once it has taken over its other standbys of that owner.
+     */
+    public static void assertStandbysComplete(ShardSetInfo info) {
+        int standbyCount = info.getSettings().getStandbyCount();
+        for (int index = 0; index < info.getShardCount(); index++) {
+            ShardSetInfo.Shard shard = info.getShards(index);
+            assertThat(shard.getPreparationsList())
+                    .as("the preparations of shard %d", index)
+                    .hasSizeLessThanOrEqualTo(standbyCount)
+                    .allMatch(ShardSetInfo.Shard.Preparation::getComplete);
+            if (shard.getState() != ShardSetInfo.Shard.State.OWNED) {
+                continue;
+            }
+            String zone = info.getMembers(shard.getAssignedWorkerIndex()).getZone();
+            List<Integer> standbys = listStandbys(shard);
+            assertThat(standbys).doesNotContain(shard.getAssignedWorkerIndex());
+            for (int memberIndex = 0; memberIndex < info.getMembersCount(); memberIndex++) {
+                if (memberIndex != shard.getAssignedWorkerIndex()
+                        && !standbys.contains(memberIndex)
+                        && canBeStandby(info, memberIndex, index)) {
+                    assertThat(standbys).as("the standbys of shard %d", index).hasSize(standbyCount);
+                    if (!info.getMembers(memberIndex).getZone().equals(zone)) {
+                        assertThat(standbys)
+                                .as("the zones of the standbys of shard %d", index)
+                                .noneMatch(standby -> info.getMembers(standby).getZone().equals(zone));
+                    }
+                }
+            }
+        }
+    }
+
+    private static List<Integer> listStandbys(ShardSetInfo.Shard shard) {
+        return shard.getPreparationsList().stream()
+                .map(ShardSetInfo.Shard.Preparation::getWorkerIndex)
+                .toList();
+    }
+
+    private static boolean canBeStandby(ShardSetInfo info, int memberIndex, int index) {
+        ShardSetInfo.Member member = info.getMembers(memberIndex);
+        long sharedCount = info.getShardsList().stream()
+                .filter(other -> other.getSessionId() == info.getShards(index).getSessionId()
+                        && listStandbys(other).contains(memberIndex))
+                .count();
+        return member.getPrepares()
+                && canReceive(member, index)
+                && (member.getMaxShards() == 0 || member.getOwnedShardCount() + sharedCount < member.getMaxShards());
     }
 
     private static boolean canReceive(ShardSetInfo.Member member, int index) {

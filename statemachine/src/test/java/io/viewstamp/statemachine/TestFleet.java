@@ -1,5 +1,11 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.ShardSetSettings;
+
+import io.viewstamp.protocol.ReportPreparationsRequest;
+
+import io.viewstamp.protocol.PreparationList;
+
 import static io.viewstamp.statemachine.Requests.closeSession;
 import static io.viewstamp.statemachine.Requests.leaveShardSet;
 import static io.viewstamp.statemachine.Requests.resign;
@@ -51,6 +57,15 @@ public final class TestFleet {
     public int shardCount;
     public int grantCount;
 
+    /** The grants to members that had not completed a preparation of the shard. */
+    public int unpreparedGrantCount;
+
+    /** The preparations that have started. */
+    public int preparationCount;
+
+    /** How long a member that prepares needs for each shard. It prepares all at the same time. */
+    public long warmUpMillis = 2000;
+
     private final Map<Integer, Member> owners = new TreeMap<>();
     private final ArrayDeque<Runnable> reactions = new ArrayDeque<>();
 
@@ -63,6 +78,13 @@ public final class TestFleet {
         public long replacedMemberId;
         public boolean ignoresReleaseRequests;
         public IntPredicate failsToAcquire = _ -> false;
+        public IntPredicate failsToPrepare = _ -> false;
+        public boolean ignoresPreparations;
+        public final TreeMap<Integer, Long> preparationIds = new TreeMap<>();
+
+        /** The times at which the unreported preparations end, by shard. */
+        private final TreeMap<Integer, Long> warmUpEndsMillis = new TreeMap<>();
+
         public final List<Long> grantTimesMillis = new ArrayList<>();
 
         private Member(JoinShardSetRequest.Builder options) {
@@ -77,10 +99,60 @@ public final class TestFleet {
                 update.getReplacedMembershipsList().forEach(replaced -> replacedMemberId = replaced.getMemberId());
                 if (members.contains(this)) {
                     update.getGrantsList().forEach(this::onGrant);
+                    updatePreparations(update);
                 }
             };
             group.send(watchGrants(sessionId), caller);
             group.runUntilIdle();
+        }
+
+        private void updatePreparations(GrantsUpdate update) {
+            Map<Integer, Long> formerIds = Map.copyOf(update.getListsAllPreparations() ? preparationIds : Map.of());
+            preparationIds.keySet().removeAll(formerIds.keySet());
+            for (PreparationList list : update.getPreparationsList()) {
+                for (int position = 0; position < list.getShardsCount(); position++) {
+                    int shard = list.getShards(position);
+                    long id = list.getIds(position);
+                    if (id == 0) {
+                        preparationIds.remove(shard);
+                        continue;
+                    }
+                    assertThat(grants).as("the shards of a member that is to prepare").doesNotContainKey(shard);
+                    preparationIds.put(shard, id);
+                    if (formerIds.getOrDefault(shard, 0L) != id) {
+                        preparationCount++;
+                        warmUpEndsMillis.put(shard, group.nowMillis + warmUpMillis);
+                    }
+                }
+            }
+            warmUpEndsMillis.keySet().retainAll(preparationIds.keySet());
+        }
+
+        private void reportDuePreparations() {
+            List<ReportPreparationsRequest.Result> results = warmUpEndsMillis.entrySet().stream()
+                    .filter(entry -> !ignoresPreparations && entry.getValue() <= group.nowMillis)
+                    .map(entry -> ReportPreparationsRequest.Result.newBuilder()
+                            .setShard(entry.getKey())
+                            .setId(preparationIds.get(entry.getKey()))
+                            .setFailed(failsToPrepare.test(entry.getKey()))
+                            .build())
+                    .toList();
+            results.forEach(result -> warmUpEndsMillis.remove(result.getShard()));
+            if (!results.isEmpty()) {
+                reportPreparations(results);
+            }
+        }
+
+        public void reportPreparations(List<ReportPreparationsRequest.Result> results) {
+            group.execute(Command.newBuilder()
+                    .setReportPreparations(ReportPreparationsRequest.newBuilder()
+                            .setShardSet(name)
+                            .setSession(toSessionRef(sessionId))
+                            .addAllResults(results)));
+        }
+
+        public boolean isPrepared(int shard) {
+            return preparationIds.containsKey(shard) && !warmUpEndsMillis.containsKey(shard);
         }
 
         private void onGrant(Grant grant) {
@@ -90,6 +162,7 @@ public final class TestFleet {
                         .as("the other owner of shard %d", shard)
                         .isNull();
                 grantCount++;
+                unpreparedGrantCount += isPrepared(shard) ? 0 : 1;
                 grantTimesMillis.add(group.nowMillis);
                 reactions.add(() -> {
                     if (failsToAcquire.test(shard)) {
@@ -191,6 +264,15 @@ public final class TestFleet {
         return createPlainJoin(instanceId).setInstanceId(instanceId).setAcceptsResize(true);
     }
 
+    public JoinShardSetRequest.Builder createPreparingJoin(String instanceId) {
+        return createJoin(instanceId).setPrepares(true);
+    }
+
+    public void configure(int standbyCount, int maxMoves) {
+        manage(request -> request.setConfigure(
+                ShardSetSettings.newBuilder().setStandbyCount(standbyCount).setMaxMoves(maxMoves)));
+    }
+
     public Member join(JoinShardSetRequest.Builder options) {
         Member member = new Member(options);
         members.add(member);
@@ -258,6 +340,7 @@ public final class TestFleet {
 
     /** Lets the members react to their grants, while no time passes. */
     public void runReactions() {
+        members.forEach(Member::reportDuePreparations);
         for (int count = 0; !reactions.isEmpty(); count++) {
             assertThat(count < 1_000_000).as("the handoffs end").isTrue();
             reactions.remove().run();

@@ -93,7 +93,7 @@ final class StandbyCandidates {
         return firstEntries.stream().min(Entry.ORDER).map(Entry::worker).orElse(null);
     }
 
-    private static @Nullable Entry findFirst(TreeSet<Entry> entries, Predicate<PlannedWorker> filter) {
+    private static @Nullable Entry findFirst(Iterable<Entry> entries, Predicate<PlannedWorker> filter) {
         for (Entry entry : entries) {
             if (filter.test(entry.worker())) {
                 return entry;

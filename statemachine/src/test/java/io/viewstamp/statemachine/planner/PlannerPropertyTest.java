@@ -1,5 +1,17 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.protocol.ShardSetSettings;
+
+import io.viewstamp.protocol.ReportPreparationsRequest;
+
+import io.viewstamp.protocol.PreparationList;
+
+import static io.viewstamp.statemachine.Requests.watchGrants;
+
+import static io.viewstamp.statemachine.ShardAssertions.assertStandbysComplete;
+
+import java.util.function.BooleanSupplier;
+
 import static io.viewstamp.statemachine.Requests.leaveShardSet;
 import static io.viewstamp.statemachine.Requests.resign;
 import static io.viewstamp.statemachine.Requests.toSessionRef;
@@ -38,8 +50,19 @@ class PlannerPropertyTest {
     /** The latest grant of each index. */
     private final Map<Integer, ShardSetInfo.Shard> grants = new HashMap<>();
 
+    /** Some members prepare, and have zones and versions; the set's settings change. */
+    private boolean usesPreparations;
+
     private static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("viewstamp.seedCount", 60));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void anyInterleavingWithPreparationsEndsWithAllStandbys(int seed) throws IOException {
+        usesPreparations = true;
+        anyInterleavingEndsBalancedAndIdle(seed);
+        assertStandbysComplete(readInfo());
     }
 
     @ParameterizedTest
@@ -54,8 +77,8 @@ class PlannerPropertyTest {
         long lastSessionId = sessionIds.getLast();
         group.execute(
                 Command.newBuilder().setJoinShardSet(fleet.createJoin("last").setSession(toSessionRef(lastSessionId))));
-        // The longest backoff and its probation take 128 s.
-        IntStream.range(0, 14).forEach(_ -> runWithoutFaults());
+        // The longest backoff and its probation take 128 s. A limit of one move allows a handoff every 2 s.
+        IntStream.range(0, usesPreparations ? 28 : 14).forEach(_ -> runWithoutFaults());
 
         ShardSetInfo info = readInfo();
         assertBalanced(info);
@@ -73,12 +96,14 @@ class PlannerPropertyTest {
             IntStream.range(0, info.getShardsCount())
                     .filter(index -> info.getShards(index).getReleaseRequested())
                     .forEach(index -> sendResign(info, index, ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED));
+            sendReports(() -> true, () -> false);
             group.runUntilIdle();
         }
     }
 
     private void runRandomStep(SplittableRandom random) throws IOException {
-        switch (random.nextInt(20)) {
+        switch (random.nextInt(usesPreparations ? 23 : 20)) {
+            case 20, 21, 22 -> sendReports(() -> random.nextInt(3) == 0, () -> random.nextInt(30) == 0);
             case 0, 1, 2, 3, 4, 5, 6, 7 -> {
                 for (int count = random.nextInt(1, 4); count > 0 && group.getUncommittedCount() > 0; count--) {
                     group.applyNextEntry();
@@ -119,10 +144,44 @@ class PlannerPropertyTest {
         if (random.nextInt(4) == 0) {
             join.setMaxShards(random.nextInt(1, 6));
         }
+        if (usesPreparations) {
+            join.setPrepares(random.nextInt(5) > 0)
+                    .setPreparationTimeoutMillis(random.nextInt(2) * 2500L)
+                    .setZone("z" + random.nextInt(3))
+                    .setVersion(random.nextInt(8) == 0 ? "2" : "1");
+        }
         group.send(write(Command.newBuilder().setJoinShardSet(join)));
     }
 
+    private void sendReports(BooleanSupplier isReported, BooleanSupplier hasFailed) {
+        for (long sessionId : usesPreparations ? sessionIds : List.<Long>of()) {
+            ReportPreparationsRequest.Builder report = ReportPreparationsRequest.newBuilder()
+                    .setShardSet(fleet.name)
+                    .setSession(toSessionRef(sessionId));
+            TestCaller caller = group.send(watchGrants(sessionId));
+            group.runConfirmations();
+            for (PreparationList list : caller.responses.getFirst().getWatchGrants().getPreparationsList()) {
+                IntStream.range(0, list.getShardsCount())
+                        .filter(_ -> isReported.getAsBoolean())
+                        .forEach(position -> report.addResultsBuilder()
+                                .setShard(list.getShards(position))
+                                .setId(list.getIds(position))
+                                .setFailed(hasFailed.getAsBoolean()));
+            }
+            if (report.getResultsCount() > 0) {
+                group.send(write(Command.newBuilder().setReportPreparations(report)));
+            }
+        }
+    }
+
     private void sendOperatorCommand(SplittableRandom random) {
+        if (usesPreparations && random.nextInt(5) == 0) {
+            ShardSetSettings.Builder settings = ShardSetSettings.newBuilder()
+                    .setStandbyCount(random.nextInt(3))
+                    .setMaxMoves(random.nextInt(2) * random.nextInt(1, 6));
+            group.send(write(fleet.createCommand(request -> request.setConfigure(settings))));
+            return;
+        }
         group.send(write(fleet.createCommand(TestFleet.drawOperatorAction(random, fleet.shardCount))));
     }
 
