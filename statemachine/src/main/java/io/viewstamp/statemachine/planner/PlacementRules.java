@@ -48,7 +48,7 @@ final class PlacementRules {
         boolean keepsShard = switch (worker.view.availability()) {
             case AVAILABLE, PROBATION -> true;
             // A reservation does not cover a shard that the worker was only preparing.
-            case RESERVED -> !shard.isServed() || shard.view.ownerWorkerId() == worker.getId();
+            case RESERVED -> !shard.isServed() || shard.view.getOwnerWorkerId() == worker.getId();
             // One failed preparation cancels no other, and a predecessor keeps its shards until the next attempt.
             case BACKING_OFF -> isServedByWorker(shard, worker) || shard.view.hasPreparation(worker.getId());
             case STUCK -> shard.isSettled();
@@ -68,19 +68,19 @@ final class PlacementRules {
     }
 
     private static boolean isServedByWorker(PlannedShard shard, PlannedWorker worker) {
-        return shard.isServed() && !shard.view.isOwnerLeaving() && shard.view.ownerWorkerId() == worker.getId();
+        return shard.isServed() && !shard.view.isOwnerLeaving() && shard.view.getOwnerWorkerId() == worker.getId();
     }
 
     /** Returns true if {@code worker} was only the successor of a shard, and so does not get it back later. */
     private static boolean isCancelledHandoff(PlannedShard shard, PlannedWorker worker) {
         return shard.isServed()
                 && !shard.view.isOwnerLeaving()
-                && shard.view.ownerWorkerId() != worker.getId();
+                && shard.view.getOwnerWorkerId() != worker.getId();
     }
 
     /** A cancelled handoff leaves the shard with its owner, or with the successor of that owner's instance id. */
     private void returnToOwner(PlannedShard shard) {
-        PlannedWorker owner = shard.assignee == null ? placement.findWorker(shard.view.ownerWorkerId()) : null;
+        PlannedWorker owner = shard.assignee == null ? placement.findWorker(shard.view.getOwnerWorkerId()) : null;
         if (owner != null
                 && isServedByWorker(shard, owner)
                 && owner.isAtLeast(shard.view.ownerId() == owner.view.memberId()
@@ -107,7 +107,7 @@ final class PlacementRules {
     }
 
     private @Nullable PlannedWorker findStandby(PlannedShard shard, boolean isPrepared) {
-        for (long id : shard.view.preparingIds()) {
+        for (long id : shard.view.getPreparingIds()) {
             PlannedWorker worker = placement.findWorker(id);
             if (worker != null
                     && shard.view.isPrepared(id) == isPrepared

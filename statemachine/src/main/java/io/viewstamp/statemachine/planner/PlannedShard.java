@@ -31,7 +31,7 @@ final class PlannedShard {
     List<Long> formerWorkerIds = List.of();
 
     /** The tier under which the assignee stores the shard. */
-    int tier;
+    byte tier;
 
     /** The worker whose {@link PlannedWorker#moveOffset} counts this shard instead of its assignee. */
     @Nullable
@@ -76,7 +76,7 @@ final class PlannedShard {
 
     /** Returns the workers that have a preparation once the pending decision is applied. */
     List<Long> listPreparingIds() {
-        return pendingDecision == null ? view.preparingIds() : pendingDecision.getPreparingWorkerIdsList();
+        return pendingDecision == null ? view.getPreparingIds() : pendingDecision.getPreparingWorkerIdsList();
     }
 
     /**
@@ -95,7 +95,7 @@ final class PlannedShard {
                 && view.assigneeId() == getAssigneeId()
                 && view.successorId() == successorId
                 && view.formerWorkerIds().equals(formerWorkerIds)
-                && view.preparingIds().equals(preparingIds)) {
+                && view.getPreparingIds().equals(preparingIds)) {
             return null;
         }
         ShardDecision decision = ShardDecision.newBuilder()

@@ -6,8 +6,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes of a worker's shards, in the order in which it gives them up: borrowed ones, its own, those that an
- * operator has moved, then pinned ones. Within each kind, those that it does not own yet come first.
+ * The indexes of a worker's shards, in the order in which it gives them up: borrowed ones, its own, those that it
+ * has prepared and not got yet, those that an operator has moved, then pinned ones. Within each kind, those that it does not own yet come first.
  */
 final class ShardTiers {
     static final int NONE = -1;
@@ -15,9 +15,10 @@ final class ShardTiers {
     // A settled shard is one tier above the constant of its kind.
     private static final int BORROWED = 0;
     private static final int OWN = 2;
-    private static final int MOVED = 4;
-    private static final int PINNED = 6;
-    private static final int TIER_COUNT = 8;
+    private static final int PREPARED = 4;
+    private static final int MOVED = 5;
+    private static final int PINNED = 7;
+    private static final int TIER_COUNT = 9;
 
     /** Sorted indexes, which fit into 16 bits; null for an empty tier. A tree would take 56 bytes per shard instead of 2. */
     private final @Nullable CharArrayList[] tiers = new CharArrayList[TIER_COUNT];
@@ -28,6 +29,9 @@ final class ShardTiers {
         int kind;
         if (shard.isFixed()) {
             kind = shard.view.request().isPinned() ? PINNED : MOVED;
+        } else if (!shard.isSettled() && shard.view.isPrepared(shard.getAssigneeId())) {
+            // Another receiver would need a warm-up, possibly while the shard has no owner.
+            kind = PREPARED;
         } else {
             kind = shard.getTargetId() != 0 || !shard.formerWorkerIds.isEmpty() ? BORROWED : OWN;
         }
@@ -35,7 +39,7 @@ final class ShardTiers {
     }
 
     void add(PlannedShard shard) {
-        shard.tier = computeTier(shard);
+        shard.tier = (byte) computeTier(shard);
         CharArrayList indexes = tiers[shard.tier];
         if (indexes == null) {
             indexes = new CharArrayList(1);
@@ -91,7 +95,7 @@ final class ShardTiers {
 
     /** Returns the index below {@code indexLimit} that balancing takes first, or {@link #NONE}. */
     int findMovableIndex(int indexLimit) {
-        for (int tier = BORROWED; tier < MOVED; tier++) {
+        for (int tier = BORROWED; tier < PREPARED; tier++) {
             CharArrayList indexes = tiers[tier];
             if (indexes != null && indexes.getChar(0) < indexLimit) {
                 int position = searchIndex(indexes, indexLimit - 1);

@@ -126,7 +126,7 @@ final class Standbys {
 
     /** Delays the next standby of {@code shard} if one has failed since {@code formerView}; not after a first failure. */
     void recordFailure(PlannedShard shard, ShardView formerView, long nowMillis) {
-        for (long id : formerView.preparingIds()) {
+        for (long id : formerView.getPreparingIds()) {
             PlannedWorker worker = placement.findWorker(id);
             if (worker == null || formerView.isPrepared(id)) {
                 continue;

@@ -45,12 +45,19 @@ public final class ShardSetViews {
     }
 
     /**
-     * See the fields of {@link Shard}. {@code ownerId} and {@code successorId} are member ids, the others worker ids.
+     * What only a shard in a handoff or with standbys has.
      *
      * @param ownerWorkerId for a leaving or replaced owner, the worker with its instance id
      * @param isOwnerLeaving the owner is leaving, or has been told that it is replaced
      * @param preparingIds the workers that have a preparation of the shard
      * @param preparedBits bit {@code i} is set if the preparation at position {@code i} is complete
+     */
+    public record HandoffView(long ownerWorkerId, boolean isOwnerLeaving, List<Long> preparingIds, int preparedBits) {}
+
+    /**
+     * See the fields of {@link Shard}. {@code ownerId} and {@code successorId} are member ids, the others worker ids.
+     *
+     * @param handoff null if the shard has no preparation, and no owner other than the member of its assignee
      */
     public record ShardView(
             long token,
@@ -62,20 +69,35 @@ public final class ShardSetViews {
             OperatorRequest request,
             boolean hasFailed,
             boolean isDeclined,
- long ownerWorkerId,
- boolean isOwnerLeaving,
- List<Long> preparingIds,
- int preparedBits) {
+ @Nullable HandoffView handoff) {
         public static final ShardView UNASSIGNED =
-                new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false, 0, false, List.of(), 0);
+                new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false, null);
+
+        public long getOwnerWorkerId() {
+            if (handoff != null) {
+                return handoff.ownerWorkerId;
+            }
+            return ownerId == 0 ? 0 : assigneeId;
+        }
+
+        public boolean isOwnerLeaving() {
+            return handoff != null && handoff.isOwnerLeaving;
+        }
+
+        public List<Long> getPreparingIds() {
+            return handoff == null ? List.of() : handoff.preparingIds;
+        }
 
         public boolean hasPreparation(long workerId) {
-            return preparingIds.contains(workerId);
+            return handoff != null && handoff.preparingIds.contains(workerId);
         }
 
         public boolean isPrepared(long workerId) {
-            int position = preparedBits == 0 ? -1 : preparingIds.indexOf(workerId);
-            return position >= 0 && (preparedBits >> position & 1) != 0;
+            if (handoff == null) {
+                return false;
+            }
+            int position = handoff.preparingIds.indexOf(workerId);
+            return position >= 0 && ((handoff.preparedBits >> position) & 1) != 0;
         }
     }
 
@@ -120,11 +142,6 @@ public final class ShardSetViews {
         Shard shard = shardSet.assignment.shards.get(index);
         Election election = shardSet.elections.get(index);
         ShardMember owner = election.leader == null ? null : shardSet.getMember(election.leader);
-        List<Preparations.Preparation> preparations = shardSet.preparations.getPreparations(index);
-        int preparedBits = 0;
-        for (int position = 0; position < preparations.size(); position++) {
-            preparedBits |= preparations.get(position).isComplete ? 1 << position : 0;
-        }
         return new ShardView(
                 election.token,
                 owner == null ? 0 : owner.settings.getId(),
@@ -137,11 +154,23 @@ public final class ShardSetViews {
                 ((DecidedAssignment) shardSet.assignment).getOperatorRequest(shard),
                 shard.hasFailed,
                 shard.isDeclined,
+                readHandoff(shardSet, shard, owner));
+    }
+
+    private static @Nullable HandoffView readHandoff(
+            ManagedShardSet shardSet, Shard shard, @Nullable ShardMember owner) {
+        List<Preparations.Preparation> preparations = shardSet.preparations.getPreparations(shard.index);
+        if (preparations.isEmpty() && (owner == null || shard.isAssignedTo(owner.worker))) {
+            return null;
+        }
+        int preparedBits = 0;
+        for (int position = 0; position < preparations.size(); position++) {
+            preparedBits |= preparations.get(position).isComplete ? 1 << position : 0;
+        }
+        return new HandoffView(
                 owner == null ? 0 : findWorkerId(shardSet, owner),
                 owner != null && owner.worker == null && shardSet.takeovers.findWorker(owner) == null,
-                preparations.isEmpty()
-                        ? List.of()
-                        : preparations.stream()
+preparations.stream()
                                 .map(preparation -> preparation.getWorker().id)
                                 .toList(),
                 preparedBits);

@@ -47,7 +47,7 @@ class SetPlannerTest {
                 List.of(),
                 OperatorRequest.NONE,
                 false,
-                false, isOwned ? workerId : 0, false, List.of(), 0);
+                false, null);
     }
 
     /** Returns the planner of a balanced set, in which worker {@code index % workerCount + 1} owns each shard. */
