@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.protocol.ShardSetSettings;
+
+import org.jspecify.annotations.Nullable;
+
 import io.viewstamp.statemachine.format.ShardDecision;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
@@ -23,14 +27,36 @@ final class DecisionWriter {
         RELEASE
     }
 
-    final MoveLimit limit = new MoveLimit();
-    final Standbys standbys;
+    private final MoveLimit limit = new MoveLimit();
     private final Placement placement;
     private final ReleasePacer pacer = new ReleasePacer();
 
+    /** Null in a set without standbys. */
+    private @Nullable Standbys standbys;
+
     DecisionWriter(Placement placement) {
         this.placement = placement;
-        this.standbys = new Standbys(placement);
+    }
+
+    void updateSettings(ShardSetSettings settings) {
+        limit.setMaxMoves(settings.getMaxMoves(), placement.changedIndexes);
+        int standbyCount = settings.getStandbyCount();
+        if (standbyCount != (standbys == null ? 0 : standbys.standbyCount)) {
+            standbys = standbyCount == 0 ? null : new Standbys(placement, standbyCount);
+            placement.changedIndexes.set(0, placement.shards.size());
+        }
+    }
+
+    void updateWorker(PlannedWorker worker) {
+        if (standbys != null) {
+            standbys.updateWorker(worker);
+        }
+    }
+
+    void removeWorker(PlannedWorker worker) {
+        if (standbys != null) {
+            standbys.removeWorker(worker);
+        }
     }
 
     /** Call this after {@code shard} has got a new view, and the placement that follows from it. */
@@ -44,33 +70,50 @@ final class DecisionWriter {
             pacer.onReleaseEnded(shard.index);
         }
         limit.countMoves(shard);
-        standbys.countStandbys(shard);
-        standbys.recordFailure(shard, formerView, nowMillis);
+        if (standbys != null) {
+            standbys.recordFailure(shard, formerView, nowMillis);
+        }
     }
 
     void onShardRemoved(PlannedShard shard) {
         pacer.onReleaseEnded(shard.index);
         pacer.setReady(shard, false);
         limit.removeShard(shard);
-        standbys.countStandbys(shard);
+        countStandbys(shard);
     }
 
     /** Adds the decision that leads from the logged placement of {@code shard} towards the intended one, if they differ. */
     void addDecision(PlannedShard shard, List<ShardDecision> decisions) {
-        addDecision(shard, selectStep(shard), standbys.listKeptStandbys(shard), decisions);
-        standbys.markShard(shard);
+        addDecision(shard, selectStep(shard), listKeptStandbys(shard), decisions);
+        if (standbys != null) {
+            standbys.markShard(shard);
+        }
+    }
+
+    private List<Long> listKeptStandbys(PlannedShard shard) {
+        return standbys == null ? List.of() : standbys.listKeptStandbys(shard);
+    }
+
+    private void countStandbys(PlannedShard shard) {
+        if (standbys != null) {
+            standbys.countStandbys(shard);
+        }
     }
 
     /** Adds the releases of prepared shards that are due, and returns the time of the next ones. */
     long addReleases(long nowMillis, int maxCount, List<ShardDecision> decisions) {
         for (PlannedShard shard : pacer.selectReleases(nowMillis, maxCount - decisions.size())) {
-            addDecision(shard, Step.RELEASE, standbys.listKeptStandbys(shard), decisions);
+            addDecision(shard, Step.RELEASE, listKeptStandbys(shard), decisions);
         }
         return pacer.getNextRoundMillis();
     }
 
     /** Adds the decisions that build or replace standbys, and returns the time of the next ones. */
-    long addStandbys(long nowMillis, int maxCount, List<ShardDecision> decisions) {
+    long addStandbys(long nowMillis, boolean hasMixedVersions, int maxCount, List<ShardDecision> decisions) {
+        if (standbys == null) {
+            return SetPlanner.NEVER;
+        }
+        standbys.deferSpreading(hasMixedVersions);
         standbys.markDueShards(nowMillis);
         for (int count = 0; count < MAX_STANDBY_REVIEWS_PER_CALL && decisions.size() < maxCount; count++) {
             // The view of a completed move starts the next call.
@@ -130,7 +173,11 @@ final class DecisionWriter {
             decisions.add(decision);
         }
         limit.countMoves(shard);
-        standbys.countStandbys(shard);
+        countStandbys(shard);
+    }
+
+    boolean canAdmitWaitingShard() {
+        return limit.canAdmitWaitingShard();
     }
 
     /** Marks as many waiting shards as changed as the limit has capacity for. */

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.planner;
 
+import java.util.Collection;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -65,6 +67,10 @@ final class Placement {
     @Nullable
     PlannedWorker findWorker(long id) {
         return workers.get(id);
+    }
+
+    Collection<PlannedWorker> getWorkers() {
+        return workers.values();
     }
 
     PlannedWorker addWorker(WorkerView view) {

@@ -63,8 +63,7 @@ final class SetPlanner {
                 Math.min(view.electionCount(), placement.shards.size()), placement.shards.size()));
         placement.resize(view.shardCount(), view.electionCount());
         removedShards.forEach(writer::onShardRemoved);
-        writer.limit.setMaxMoves(view.settings().getMaxMoves(), placement.changedIndexes);
-        writer.standbys.setStandbyCount(view.settings().getStandbyCount());
+        writer.updateSettings(view.settings());
     }
 
     /** Adds a worker that had joined before this planner started. */
@@ -72,7 +71,7 @@ final class SetPlanner {
         PlannedWorker worker = placement.addWorker(view);
         changedWorkers.add(worker);
         rollout.countMember(worker, 1);
-        writer.standbys.updateWorker(worker);
+        writer.updateWorker(worker);
         if (view.memberId() != 0) {
             duplicates.addWorker(worker);
             // Workers are restored in the order of their first joins, so this one may still have been waiting.
@@ -113,7 +112,7 @@ final class SetPlanner {
         if (view.memberId() != 0 && formerMemberId == 0) {
             rollout.startWait(worker, nowMillis);
         }
-        writer.standbys.updateWorker(worker);
+        writer.updateWorker(worker);
         if (view.memberId() != 0 && view.memberId() != formerMemberId) {
             duplicates.addWorker(worker);
         }
@@ -132,7 +131,7 @@ final class SetPlanner {
             duplicates.removeWorker(worker);
             rollout.countMember(worker, -1);
             rollout.endWait(worker);
-            writer.standbys.removeWorker(worker);
+            writer.removeWorker(worker);
             placement.removeWorker(worker);
         }
     }
@@ -212,14 +211,13 @@ final class SetPlanner {
                 writer.addDecision(shard, decisions);
             }
         }
-        if (!changedIndexes.isEmpty() || writer.limit.canAdmitWaitingShard()) {
+        if (!changedIndexes.isEmpty() || writer.canAdmitWaitingShard()) {
             nextPlanMillis = nowMillis;
             return decisions;
         }
         nextPlanMillis = Math.min(nextPlanMillis, writer.addReleases(nowMillis, maxCount, decisions));
         if (!joins.isOpen(nowMillis)) {
-            writer.standbys.deferSpreading(rollout.hasMixedVersions());
-            nextPlanMillis = Math.min(nextPlanMillis, writer.addStandbys(nowMillis, maxCount, decisions));
+            nextPlanMillis = Math.min(nextPlanMillis, writer.addStandbys(nowMillis, rollout.hasMixedVersions(), maxCount, decisions));
         }
         return decisions;
     }

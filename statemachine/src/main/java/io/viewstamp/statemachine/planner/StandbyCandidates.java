@@ -1,5 +1,11 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.protocol.Limits;
+
+import java.util.LinkedHashSet;
+
+import java.util.Set;
+
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -29,6 +35,9 @@ final class StandbyCandidates {
     private final Long2ObjectOpenHashMap<Entry> entriesByWorkerId = new Long2ObjectOpenHashMap<>(0);
     private final Long2IntOpenHashMap standbyCountsByWorkerId = new Long2IntOpenHashMap(0);
 
+    /** The workers that are candidates except while they have their maximum of shards. */
+    private final Set<PlannedWorker> limitedWorkers = new LinkedHashSet<>(0);
+
     int getStandbyCount(PlannedWorker worker) {
         return standbyCountsByWorkerId.get(worker.getId());
     }
@@ -43,11 +52,21 @@ final class StandbyCandidates {
         }
     }
 
-    /** Returns true if {@code worker} is a candidate. */
+    void updateLimitedWorkers() {
+        List.copyOf(limitedWorkers).forEach(this::updateWorker);
+    }
+
+    /** Returns true if {@code worker} is a candidate while it has capacity. */
     boolean updateWorker(PlannedWorker worker) {
         removeWorker(worker);
-        if (!worker.view.options().prepares() || !worker.isAtLeast(Availability.AVAILABLE) || !worker.hasCapacity()) {
+        if (!worker.view.options().prepares() || !worker.isAtLeast(Availability.AVAILABLE)) {
             return false;
+        }
+        if (worker.getMaxShards() < Limits.MAX_SHARD_COUNT) {
+            limitedWorkers.add(worker);
+        }
+        if (!worker.hasCapacity()) {
+            return true;
         }
         Entry entry = new Entry(worker, getStandbyCount(worker), worker.view.capacity().weight(), worker.getZone());
         entriesByWorkerId.put(worker.getId(), entry);
@@ -58,6 +77,7 @@ final class StandbyCandidates {
     }
 
     void removeWorker(PlannedWorker worker) {
+        limitedWorkers.remove(worker);
         Entry entry = entriesByWorkerId.remove(worker.getId());
         if (entry != null) {
             entriesByZone.computeIfPresent(

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.planner;
 
+import java.util.Objects;
+
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.protocol.Limits;
@@ -39,6 +41,7 @@ final class Standbys {
     /** Keeps a shard that no worker can prepare from making all of them back off. */
     private record Retry(int failureCount, long dueMillis) {}
 
+    final int standbyCount;
     private final Placement placement;
     private final StandbyCandidates candidates = new StandbyCandidates();
     private final Int2ObjectMap<Counted> countedByIndex = new Int2ObjectOpenHashMap<>(0);
@@ -48,21 +51,16 @@ final class Standbys {
     /** The shards whose standbys must be reviewed. */
     private final BitSet dueIndexes = new BitSet();
 
-    private int standbyCount;
     private boolean isSpreadingDeferred;
     private boolean needsScan;
     private long nextScanMillis = Long.MIN_VALUE;
     private long nextRetryMillis = SetPlanner.NEVER;
 
-    Standbys(Placement placement) {
+    /** The caller must pass every shard to {@link #countStandbys} before the first {@link #selectStandbys}. */
+    Standbys(Placement placement, int standbyCount) {
         this.placement = placement;
-    }
-
-    void setStandbyCount(int newStandbyCount) {
-        if (newStandbyCount != standbyCount) {
-            standbyCount = newStandbyCount;
-            placement.changedIndexes.set(0, placement.shards.size());
-        }
+        this.standbyCount = standbyCount;
+        placement.getWorkers().forEach(this::updateWorker);
     }
 
     /** While {@code isDeferred}, a standby is replaced only for its zone, because the workers are about to change again. */
@@ -82,21 +80,19 @@ final class Standbys {
     /** Call this after each change of the view, the assignee or the pending decision of {@code shard}. */
     void countStandbys(PlannedShard shard) {
         Counted counted = null;
-        if (standbyCount > 0 && shard.index < placement.getShardCount()) {
+        if (shard.index < placement.getShardCount()) {
             List<Long> ids = listKeptStandbys(shard);
             counted = new Counted(shard.getAssigneeId(), List.copyOf(ids.subList(0, Math.min(ids.size(), standbyCount))));
-        } else if (countedByIndex.isEmpty()) {
-            return;
         }
         Counted former =
                 counted == null ? countedByIndex.remove(shard.index) : countedByIndex.put(shard.index, counted);
-        if (counted == null || !counted.equals(former)) {
+        if (!Objects.equals(counted, former)) {
             addToCounts(former, -1);
             addToCounts(counted, 1);
-            if (former == null || counted == null || former.assigneeId() != counted.assigneeId()) {
-                updateCapacity(former);
-                updateCapacity(counted);
-            }
+            // A worker with a maximum may now be able to take over a further shard.
+            needsScan |= former != null
+                    && (hasMaximum(former.assigneeId())
+                            || former.standbyIds().stream().anyMatch(this::hasMaximum));
         }
     }
 
@@ -110,18 +106,13 @@ final class Standbys {
         }
     }
 
-    /** The shard count of a worker with a maximum limits its standbys. */
-    private void updateCapacity(@Nullable Counted counted) {
-        PlannedWorker worker = counted == null ? null : placement.findWorker(counted.assigneeId());
-        if (worker != null && worker.getMaxShards() < Limits.MAX_SHARD_COUNT) {
-            updateWorker(worker);
-        }
+    private boolean hasMaximum(long workerId) {
+        PlannedWorker worker = placement.findWorker(workerId);
+        return worker != null && worker.getMaxShards() < Limits.MAX_SHARD_COUNT;
     }
 
     void markShard(PlannedShard shard) {
-        if (standbyCount > 0) {
-            dueIndexes.set(shard.index);
-        }
+        dueIndexes.set(shard.index);
     }
 
     /** Delays the next standby of {@code shard} if one has failed since {@code formerView}; not after a first failure. */
@@ -144,9 +135,10 @@ final class Standbys {
     }
 
     void markDueShards(long nowMillis) {
-        if (standbyCount > 0 && needsScan && nowMillis >= nextScanMillis) {
+        if (needsScan && nowMillis >= nextScanMillis) {
             needsScan = false;
             nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+            candidates.updateLimitedWorkers();
             dueIndexes.set(0, placement.getShardCount());
         }
         if (nowMillis >= nextRetryMillis) {
@@ -167,12 +159,12 @@ final class Standbys {
     }
 
     long getNextDueMillis() {
-        return Math.min(nextRetryMillis, standbyCount > 0 && needsScan ? nextScanMillis : SetPlanner.NEVER);
+        return Math.min(nextRetryMillis, needsScan ? nextScanMillis : SetPlanner.NEVER);
     }
 
     /** Returns the logged standbys of {@code shard}, without those that cannot take it over or have been replaced. */
     List<Long> listKeptStandbys(PlannedShard shard) {
-        if (standbyCount == 0 || shard.index >= placement.getShardCount()) {
+        if (shard.index >= placement.getShardCount()) {
             return List.of();
         }
         List<Long> ids = new ArrayList<>(shard.listPreparingIds());
