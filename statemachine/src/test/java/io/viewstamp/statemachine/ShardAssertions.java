@@ -1,10 +1,9 @@
 package io.viewstamp.statemachine;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.ShardSetInfo;
+import java.util.List;
 
 /** Checks a shard set against definitions that compare every pair of workers. */
 public final class ShardAssertions {
@@ -63,7 +62,8 @@ public final class ShardAssertions {
                     if (!info.getMembers(memberIndex).getZone().equals(zone)) {
                         assertThat(standbys)
                                 .as("the zones of the standbys of shard %d", index)
-                                .noneMatch(standby -> info.getMembers(standby).getZone().equals(zone));
+                                .noneMatch(standby ->
+                                        info.getMembers(standby).getZone().equals(zone));
                     }
                 }
             }

@@ -1,11 +1,5 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.protocol.ShardSetSettings;
-
-import io.viewstamp.protocol.ReportPreparationsRequest;
-
-import io.viewstamp.protocol.PreparationList;
-
 import static io.viewstamp.statemachine.Requests.closeSession;
 import static io.viewstamp.statemachine.Requests.leaveShardSet;
 import static io.viewstamp.statemachine.Requests.resign;
@@ -22,10 +16,13 @@ import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.PreparationList;
+import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.protocol.ShardSetSummary;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -117,7 +114,9 @@ public final class TestFleet {
                         preparationIds.remove(shard);
                         continue;
                     }
-                    assertThat(grants).as("the shards of a member that is to prepare").doesNotContainKey(shard);
+                    assertThat(grants)
+                            .as("the shards of a member that is to prepare")
+                            .doesNotContainKey(shard);
                     preparationIds.put(shard, id);
                     if (formerIds.getOrDefault(shard, 0L) != id) {
                         preparationCount++;

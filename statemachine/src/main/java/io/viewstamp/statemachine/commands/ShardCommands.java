@@ -1,7 +1,5 @@
 package io.viewstamp.statemachine.commands;
 
-import io.viewstamp.protocol.ReportPreparationsRequest;
-
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -9,6 +7,7 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.cost.WriteCost;

@@ -1,14 +1,12 @@
 package io.viewstamp.statemachine.planner;
 
 import io.viewstamp.protocol.ShardSetSettings;
-
-import org.jspecify.annotations.Nullable;
-
 import io.viewstamp.statemachine.format.ShardDecision;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the intended assignee of each shard into decisions. An owned shard moves in steps: it waits for the {@link

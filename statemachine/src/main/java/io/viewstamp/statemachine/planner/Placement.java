@@ -1,7 +1,5 @@
 package io.viewstamp.statemachine.planner;
 
-import java.util.Collection;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +8,7 @@ import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,10 @@
 package io.viewstamp.statemachine.planner;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The moves that do not depend on balance: away from a worker that cannot keep a shard, to the worker that an operator
@@ -73,9 +72,7 @@ final class PlacementRules {
 
     /** Returns true if {@code worker} was only the successor of a shard, and so does not get it back later. */
     private static boolean isCancelledHandoff(PlannedShard shard, PlannedWorker worker) {
-        return shard.isServed()
-                && !shard.view.isOwnerLeaving()
-                && shard.view.getOwnerWorkerId() != worker.getId();
+        return shard.isServed() && !shard.view.isOwnerLeaving() && shard.view.getOwnerWorkerId() != worker.getId();
     }
 
     /** A cancelled handoff leaves the shard with its owner, or with the successor of that owner's instance id. */
@@ -83,9 +80,8 @@ final class PlacementRules {
         PlannedWorker owner = shard.assignee == null ? placement.findWorker(shard.view.getOwnerWorkerId()) : null;
         if (owner != null
                 && isServedByWorker(shard, owner)
-                && owner.isAtLeast(shard.view.ownerId() == owner.view.memberId()
-                        ? Availability.STUCK
-                        : Availability.BACKING_OFF)
+                && owner.isAtLeast(
+                        shard.view.ownerId() == owner.view.memberId() ? Availability.STUCK : Availability.BACKING_OFF)
                 && owner.hasCapacity()
                 && owner.accepts(shard)) {
             placement.assign(shard, owner);

@@ -217,7 +217,8 @@ final class SetPlanner {
         }
         nextPlanMillis = Math.min(nextPlanMillis, writer.addReleases(nowMillis, maxCount, decisions));
         if (!joins.isOpen(nowMillis)) {
-            nextPlanMillis = Math.min(nextPlanMillis, writer.addStandbys(nowMillis, rollout.hasMixedVersions(), maxCount, decisions));
+            nextPlanMillis = Math.min(
+                    nextPlanMillis, writer.addStandbys(nowMillis, rollout.hasMixedVersions(), maxCount, decisions));
         }
         return decisions;
     }

@@ -1,20 +1,17 @@
 package io.viewstamp.statemachine.planner;
 
 import io.viewstamp.protocol.Limits;
-
-import java.util.LinkedHashSet;
-
-import java.util.Set;
-
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +65,8 @@ final class StandbyCandidates {
         if (!worker.hasCapacity()) {
             return true;
         }
-        Entry entry = new Entry(worker, getStandbyCount(worker), worker.view.capacity().weight(), worker.getZone());
+        Entry entry = new Entry(
+                worker, getStandbyCount(worker), worker.view.capacity().weight(), worker.getZone());
         entriesByWorkerId.put(worker.getId(), entry);
         entriesByZone
                 .computeIfAbsent(entry.zone(), _ -> new TreeSet<>(Entry.ORDER))

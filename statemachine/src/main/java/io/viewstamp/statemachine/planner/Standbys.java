@@ -1,7 +1,5 @@
 package io.viewstamp.statemachine.planner;
 
-import java.util.Objects;
-
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.protocol.Limits;
@@ -14,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +81,8 @@ final class Standbys {
         Counted counted = null;
         if (shard.index < placement.getShardCount()) {
             List<Long> ids = listKeptStandbys(shard);
-            counted = new Counted(shard.getAssigneeId(), List.copyOf(ids.subList(0, Math.min(ids.size(), standbyCount))));
+            counted =
+                    new Counted(shard.getAssigneeId(), List.copyOf(ids.subList(0, Math.min(ids.size(), standbyCount))));
         }
         Counted former =
                 counted == null ? countedByIndex.remove(shard.index) : countedByIndex.put(shard.index, counted);
@@ -125,7 +125,9 @@ final class Standbys {
             if (shard.view.isPrepared(id)) {
                 retriesByIndex.remove(shard.index);
             } else if (!shard.view.hasPreparation(id) && worker.view.availability() == Availability.BACKING_OFF) {
-                int failureCount = retriesByIndex.getOrDefault(shard.index, new Retry(0, 0)).failureCount();
+                int failureCount = retriesByIndex
+                        .getOrDefault(shard.index, new Retry(0, 0))
+                        .failureCount();
                 long delayMillis = failureCount == 0
                         ? 0
                         : MIN_RETRY_DELAY_MILLIS << Math.min(failureCount - 1, MAX_RETRY_DELAY_DOUBLINGS);

@@ -81,8 +81,10 @@ public final class ManagedShardSet extends ShardSet {
                     .setValue(source.getMemberValue(session))
                     .build();
             source.unregisterMember(session, request.getValue());
-            ShardMember member =
-                    shardSet.addMember(session, createSettings(request, session.generation, session.generation).build());
+            ShardMember member = shardSet.addMember(
+                    session,
+                    createSettings(request, session.generation, session.generation)
+                            .build());
             shardSet.workers.attachMember(
                     shardSet.workers.createWorker(member.settings, Worker.Capacity.of(request), session.id), member);
         }

@@ -1,15 +1,13 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.protocol.ShardSetSettings;
-
-import io.viewstamp.protocol.ReportPreparationsRequest;
-
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.ReportPreparationsRequest;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.ElectionRequestValidator;
 

@@ -1,16 +1,14 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.statemachine.shards.Preparations.Preparation;
-
-import io.viewstamp.protocol.ShardSetSettings;
-
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.ShardState;
+import io.viewstamp.statemachine.shards.Preparations.Preparation;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,11 +1,9 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.statemachine.format.MemberSettings;
-
-import io.viewstamp.protocol.ShardSetSettings;
-
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.statemachine.elections.Election;
+import io.viewstamp.statemachine.format.MemberSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +31,7 @@ public final class ShardSetViews {
             long sessionId,
             Worker.Capacity capacity,
             Worker.Availability availability,
- MemberOptions options) {}
+            MemberOptions options) {}
 
     /**
      * The worker to which an operator has pinned or moved a shard.
@@ -69,7 +67,7 @@ public final class ShardSetViews {
             OperatorRequest request,
             boolean hasFailed,
             boolean isDeclined,
- @Nullable HandoffView handoff) {
+            @Nullable HandoffView handoff) {
         public static final ShardView UNASSIGNED =
                 new ShardView(0, 0, false, 0, 0, List.of(), OperatorRequest.NONE, false, false, null);
 
@@ -108,7 +106,7 @@ public final class ShardSetViews {
                 shardSet.getShardCount(),
                 shardSet.elections.size(),
                 shardSet.getMembers().size(),
- shardSet.table.settings.getSettings(shardSet.name));
+                shardSet.table.settings.getSettings(shardSet.name));
     }
 
     public static long[] listWorkerIds(ManagedShardSet shardSet) {
@@ -170,9 +168,9 @@ public final class ShardSetViews {
         return new HandoffView(
                 owner == null ? 0 : findWorkerId(shardSet, owner),
                 owner != null && owner.worker == null && shardSet.takeovers.findWorker(owner) == null,
-preparations.stream()
-                                .map(preparation -> preparation.getWorker().id)
-                                .toList(),
+                preparations.stream()
+                        .map(preparation -> preparation.getWorker().id)
+                        .toList(),
                 preparedBits);
     }
 

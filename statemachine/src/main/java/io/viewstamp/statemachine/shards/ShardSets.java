@@ -1,17 +1,13 @@
 package io.viewstamp.statemachine.shards;
 
-import io.viewstamp.statemachine.format.ShardSettingsState;
-
-import io.viewstamp.protocol.ShardSetSettings;
-
-import io.viewstamp.protocol.ReportPreparationsRequest;
-
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.RequestException;
@@ -21,6 +17,7 @@ import io.viewstamp.statemachine.elections.GrantChanges;
 import io.viewstamp.statemachine.format.ShardPlan;
 import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.format.ShardSetState;
+import io.viewstamp.statemachine.format.ShardSettingsState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Incarnations;

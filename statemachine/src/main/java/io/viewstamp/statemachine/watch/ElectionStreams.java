@@ -1,18 +1,16 @@
 package io.viewstamp.statemachine.watch;
 
-import io.viewstamp.protocol.PreparationList;
-
-import io.viewstamp.statemachine.elections.GrantChanges;
-
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.PreparationList;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.elections.Election;
+import io.viewstamp.statemachine.elections.GrantChanges;
 import io.viewstamp.statemachine.namespace.Effects;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
@@ -93,7 +91,9 @@ final class ElectionStreams {
     private static void addPreparation(GrantsUpdate.Builder update, GrantChanges.PreparationChange change) {
         int lastIndex = update.getPreparationsCount() - 1;
         PreparationList.Builder list = lastIndex >= 0
-                        && update.getPreparationsOrBuilder(lastIndex).getShardSet().equals(change.shardSet())
+                        && update.getPreparationsOrBuilder(lastIndex)
+                                .getShardSet()
+                                .equals(change.shardSet())
                 ? update.getPreparationsBuilder(lastIndex)
                 : update.addPreparationsBuilder().setShardSet(change.shardSet());
         list.addShards(change.shardIndex()).addIds(change.id());

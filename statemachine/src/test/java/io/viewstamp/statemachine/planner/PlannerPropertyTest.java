@@ -1,30 +1,23 @@
 package io.viewstamp.statemachine.planner;
 
-import io.viewstamp.protocol.ShardSetSettings;
-
-import io.viewstamp.protocol.ReportPreparationsRequest;
-
-import io.viewstamp.protocol.PreparationList;
-
-import static io.viewstamp.statemachine.Requests.watchGrants;
-
-import static io.viewstamp.statemachine.ShardAssertions.assertStandbysComplete;
-
-import java.util.function.BooleanSupplier;
-
 import static io.viewstamp.statemachine.Requests.leaveShardSet;
 import static io.viewstamp.statemachine.Requests.resign;
 import static io.viewstamp.statemachine.Requests.toSessionRef;
+import static io.viewstamp.statemachine.Requests.watchGrants;
 import static io.viewstamp.statemachine.Requests.write;
 import static io.viewstamp.statemachine.ShardAssertions.assertBalanced;
+import static io.viewstamp.statemachine.ShardAssertions.assertStandbysComplete;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.PreparationList;
+import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestGroup;
@@ -33,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -160,7 +154,8 @@ class PlannerPropertyTest {
                     .setSession(toSessionRef(sessionId));
             TestCaller caller = group.send(watchGrants(sessionId));
             group.runConfirmations();
-            for (PreparationList list : caller.responses.getFirst().getWatchGrants().getPreparationsList()) {
+            for (PreparationList list :
+                    caller.responses.getFirst().getWatchGrants().getPreparationsList()) {
                 IntStream.range(0, list.getShardsCount())
                         .filter(_ -> isReported.getAsBoolean())
                         .forEach(position -> report.addResultsBuilder()

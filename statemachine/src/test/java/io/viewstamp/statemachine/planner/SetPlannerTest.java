@@ -1,15 +1,13 @@
 package io.viewstamp.statemachine.planner;
 
-import io.viewstamp.statemachine.shards.ShardSetViews.MemberOptions;
-
-import io.viewstamp.protocol.ShardSetSettings;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.statemachine.format.ShardDecision;
+import io.viewstamp.statemachine.shards.ShardSetViews.MemberOptions;
 import io.viewstamp.statemachine.shards.ShardSetViews.OperatorRequest;
 import io.viewstamp.statemachine.shards.ShardSetViews.SetView;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
@@ -34,7 +32,8 @@ class SetPlannerTest {
                 isPresent ? id : 0,
                 isPresent ? id : 0,
                 UNLIMITED,
-                isPresent ? Availability.AVAILABLE : Availability.UNAVAILABLE, MemberOptions.NONE);
+                isPresent ? Availability.AVAILABLE : Availability.UNAVAILABLE,
+                MemberOptions.NONE);
     }
 
     private static ShardView createShard(long workerId, boolean isOwned) {
@@ -47,7 +46,8 @@ class SetPlannerTest {
                 List.of(),
                 OperatorRequest.NONE,
                 false,
-                false, null);
+                false,
+                null);
     }
 
     /** Returns the planner of a balanced set, in which worker {@code index % workerCount + 1} owns each shard. */

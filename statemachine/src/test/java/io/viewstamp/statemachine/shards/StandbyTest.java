@@ -141,7 +141,8 @@ class StandbyTest {
     @Test
     void settingsOutlastTheSetAndChangeIndependently() throws IOException {
         startWorkers(2, 1, 1).forEach(Member::close);
-        fleet.manage(request -> request.setConfigure(ShardSetSettings.newBuilder().setMaxMoves(500)));
+        fleet.manage(
+                request -> request.setConfigure(ShardSetSettings.newBuilder().setMaxMoves(500)));
         fleet.runFor(16 * 60_000);
         fleet.failOverToRestoredReplica();
 
@@ -149,7 +150,10 @@ class StandbyTest {
         fleet.start(2, fleet::createPreparingJoin);
 
         assertThat(fleet.getInfo().getSettings())
-                .isEqualTo(ShardSetSettings.newBuilder().setStandbyCount(1).setMaxMoves(500).build());
+                .isEqualTo(ShardSetSettings.newBuilder()
+                        .setStandbyCount(1)
+                        .setMaxMoves(500)
+                        .build());
         assertThat(fleet.getTotals().getMissingStandbyShardCount()).isZero();
     }
 

@@ -31,7 +31,9 @@ class WarmHandoffTest {
     void startTwoWorkers() {
         initial = fleet.start(2, fleet::createPreparingJoin);
         initialOwners = fleet.getOwners();
-        assertThat(fleet.preparationCount).as("a shard without an owner is not prepared").isZero();
+        assertThat(fleet.preparationCount)
+                .as("a shard without an owner is not prepared")
+                .isZero();
         fleet.grantCount = 0;
         fleet.unpreparedGrantCount = 0;
     }
@@ -128,7 +130,8 @@ class WarmHandoffTest {
     void eachReportRestartsThePreparationTimeout() {
         Member slow = joinAndStartPreparing(fleet.createPreparingJoin("slow").setPreparationTimeoutMillis(5000));
         slow.ignoresPreparations = true;
-        for (Map.Entry<Integer, Long> preparation : Map.copyOf(slow.preparationIds).entrySet()) {
+        for (Map.Entry<Integer, Long> preparation :
+                Map.copyOf(slow.preparationIds).entrySet()) {
             fleet.runFor(4000);
             slow.reportPreparations(List.of(createResult(preparation.getKey(), preparation.getValue())));
         }
@@ -139,7 +142,10 @@ class WarmHandoffTest {
     }
 
     private static ReportPreparationsRequest.Result createResult(int shard, long id) {
-        return ReportPreparationsRequest.Result.newBuilder().setShard(shard).setId(id).build();
+        return ReportPreparationsRequest.Result.newBuilder()
+                .setShard(shard)
+                .setId(id)
+                .build();
     }
 
     @Test
@@ -214,7 +220,9 @@ class WarmHandoffTest {
         leaving.ignoresReleaseRequests = true;
         leaving.startLeaving();
         fleet.runFor(2040);
-        assertThat(leaving.grants.values()).filteredOn(Grant::getReleaseRequested).hasSize(1);
+        assertThat(leaving.grants.values())
+                .filteredOn(Grant::getReleaseRequested)
+                .hasSize(1);
 
         fleet.runFor(300);
 
@@ -245,7 +253,8 @@ class WarmHandoffTest {
     void brokenSuccessorDoesNotDisplaceItsPredecessor() throws IOException {
         Member predecessor = initial.getFirst();
         for (int attempt = 0; attempt < 3; attempt++) {
-            Member broken = joinAndStartPreparing(fleet.createPreparingJoin("w0").setWeight(1));
+            Member broken =
+                    joinAndStartPreparing(fleet.createPreparingJoin("w0").setWeight(1));
             broken.failsToPrepare = _ -> true;
             fleet.runFor(20_000);
             fleet.failOverToRestoredReplica();
@@ -328,7 +337,8 @@ class WarmHandoffTest {
         Map.of(
                         "zone", fleet.createPreparingJoin("w0").setZone("z".repeat(257)),
                         "version", fleet.createPreparingJoin("w0").setVersion("v".repeat(257)),
-                        "preparation_timeout_millis", fleet.createPreparingJoin("w0").setPreparationTimeoutMillis(-1))
+                        "preparation_timeout_millis",
+                                fleet.createPreparingJoin("w0").setPreparationTimeoutMillis(-1))
                 .forEach((option, join) -> assertThat(fleet.getJoinFailure(join))
                         .matches(failure -> failure.getCode() == FailureCode.INVALID_ARGUMENT
                                 && failure.getMessage().contains(option)));

@@ -1,13 +1,12 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.protocol.GrantsUpdate;
-
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.ShardLoadReport;
 import java.util.List;

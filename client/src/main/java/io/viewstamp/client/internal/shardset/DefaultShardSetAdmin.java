@@ -1,14 +1,12 @@
 package io.viewstamp.client.internal.shardset;
 
-import io.viewstamp.protocol.ShardSetSettings;
-
-import io.viewstamp.client.ShardSetConfiguration;
-
 import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetConfiguration;
 import io.viewstamp.client.Utf8;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest.Move;
+import io.viewstamp.protocol.ShardSetSettings;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

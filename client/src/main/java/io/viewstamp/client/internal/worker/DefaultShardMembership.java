@@ -1,11 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.protocol.PreparationList;
-
-import io.viewstamp.protocol.Limits;
-
-import java.time.Duration;
-
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
@@ -25,9 +19,12 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.LeaveShardSetRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PreparationList;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardResignReason;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -313,7 +313,9 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         // The acquisition may wait for an onPrepare that began before the shard lost its owner.
         return preparation == null || isReleasing
                 ? timeoutNanos
-                : Math.max(timeoutNanos, membership.getOptions().getPreparationTimeout().toNanos());
+                : Math.max(
+                        timeoutNanos,
+                        membership.getOptions().getPreparationTimeout().toNanos());
     }
 
     private long getReleaseTimeoutNanos() {

@@ -1,9 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.protocol.PreparationList;
-
-import io.viewstamp.protocol.GrantsUpdate;
-
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
@@ -17,8 +13,10 @@ import io.viewstamp.client.internal.session.SessionShards;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PreparationList;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.ShardLoadReport;
 import java.util.LinkedHashMap;

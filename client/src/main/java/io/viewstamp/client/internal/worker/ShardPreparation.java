@@ -90,7 +90,8 @@ final class ShardPreparation implements ShardCallbackQueue.Owner {
         try {
             membership.getSession().getContext().runOnLoop(task);
         } catch (RejectedExecutionException e) {
-            LoggerFactory.getLogger(ShardPreparation.class).debug("the preparation of shard={} outlasted the client", shard, e);
+            LoggerFactory.getLogger(ShardPreparation.class)
+                    .debug("the preparation of shard={} outlasted the client", shard, e);
         }
     }
 }
