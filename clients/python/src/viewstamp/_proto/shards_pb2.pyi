@@ -34,7 +34,7 @@ SHARD_RESIGN_REASON_RELEASE_TIMED_OUT: ShardResignReason
 SHARD_RESIGN_REASON_DECLINED: ShardResignReason
 
 class JoinShardSetRequest(_message.Message):
-    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process", "hashes_keys")
+    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process", "hashes_keys", "prepares", "preparation_timeout_millis", "zone", "version")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -50,6 +50,10 @@ class JoinShardSetRequest(_message.Message):
     STARTED_ELSEWHERE_FIELD_NUMBER: _ClassVar[int]
     PROCESS_FIELD_NUMBER: _ClassVar[int]
     HASHES_KEYS_FIELD_NUMBER: _ClassVar[int]
+    PREPARES_FIELD_NUMBER: _ClassVar[int]
+    PREPARATION_TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
     shard_count: int
     session: _sessions_pb2.SessionRef
@@ -65,7 +69,11 @@ class JoinShardSetRequest(_message.Message):
     started_elsewhere: bool
     process: ProcessIdentity
     hashes_keys: bool
-    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ..., hashes_keys: bool = ...) -> None: ...
+    prepares: bool
+    preparation_timeout_millis: int
+    zone: str
+    version: str
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ..., hashes_keys: bool = ..., prepares: bool = ..., preparation_timeout_millis: _Optional[int] = ..., zone: _Optional[str] = ..., version: _Optional[str] = ...) -> None: ...
 
 class ProcessIdentity(_message.Message):
     __slots__ = ("id", "number", "start_generation", "predecessor_id")
@@ -109,8 +117,45 @@ class ClearStuckMemberRequest(_message.Message):
     session: _sessions_pb2.SessionRef
     def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ...) -> None: ...
 
+class PreparationList(_message.Message):
+    __slots__ = ("shard_set", "shards", "ids")
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    shards: _containers.RepeatedScalarFieldContainer[int]
+    ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, shard_set: _Optional[str] = ..., shards: _Optional[_Iterable[int]] = ..., ids: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class ReportPreparationsRequest(_message.Message):
+    __slots__ = ("shard_set", "session", "results")
+    class Result(_message.Message):
+        __slots__ = ("shard", "id", "failed")
+        SHARD_FIELD_NUMBER: _ClassVar[int]
+        ID_FIELD_NUMBER: _ClassVar[int]
+        FAILED_FIELD_NUMBER: _ClassVar[int]
+        shard: int
+        id: int
+        failed: bool
+        def __init__(self, shard: _Optional[int] = ..., id: _Optional[int] = ..., failed: bool = ...) -> None: ...
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    session: _sessions_pb2.SessionRef
+    results: _containers.RepeatedCompositeFieldContainer[ReportPreparationsRequest.Result]
+    def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., results: _Optional[_Iterable[_Union[ReportPreparationsRequest.Result, _Mapping]]] = ...) -> None: ...
+
+class ShardSetSettings(_message.Message):
+    __slots__ = ("standby_count", "max_moves")
+    STANDBY_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MAX_MOVES_FIELD_NUMBER: _ClassVar[int]
+    standby_count: int
+    max_moves: int
+    def __init__(self, standby_count: _Optional[int] = ..., max_moves: _Optional[int] = ...) -> None: ...
+
 class ManageShardSetRequest(_message.Message):
-    __slots__ = ("shard_set", "resize", "move", "unpin", "drain", "resume", "evict")
+    __slots__ = ("shard_set", "resize", "move", "unpin", "drain", "resume", "evict", "configure")
     class Move(_message.Message):
         __slots__ = ("shard", "worker", "pin")
         SHARD_FIELD_NUMBER: _ClassVar[int]
@@ -127,6 +172,7 @@ class ManageShardSetRequest(_message.Message):
     DRAIN_FIELD_NUMBER: _ClassVar[int]
     RESUME_FIELD_NUMBER: _ClassVar[int]
     EVICT_FIELD_NUMBER: _ClassVar[int]
+    CONFIGURE_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
     resize: int
     move: ManageShardSetRequest.Move
@@ -134,7 +180,8 @@ class ManageShardSetRequest(_message.Message):
     drain: str
     resume: str
     evict: str
-    def __init__(self, shard_set: _Optional[str] = ..., resize: _Optional[int] = ..., move: _Optional[_Union[ManageShardSetRequest.Move, _Mapping]] = ..., unpin: _Optional[int] = ..., drain: _Optional[str] = ..., resume: _Optional[str] = ..., evict: _Optional[str] = ...) -> None: ...
+    configure: ShardSetSettings
+    def __init__(self, shard_set: _Optional[str] = ..., resize: _Optional[int] = ..., move: _Optional[_Union[ManageShardSetRequest.Move, _Mapping]] = ..., unpin: _Optional[int] = ..., drain: _Optional[str] = ..., resume: _Optional[str] = ..., evict: _Optional[str] = ..., configure: _Optional[_Union[ShardSetSettings, _Mapping]] = ...) -> None: ...
 
 class GetShardSetRequest(_message.Message):
     __slots__ = ("shard_set", "with_statistics")
@@ -145,9 +192,9 @@ class GetShardSetRequest(_message.Message):
     def __init__(self, shard_set: _Optional[str] = ..., with_statistics: bool = ...) -> None: ...
 
 class ShardSetInfo(_message.Message):
-    __slots__ = ("revision", "members", "shards", "shard_count", "absent_workers", "statistics", "hashes_keys")
+    __slots__ = ("revision", "members", "shards", "shard_count", "absent_workers", "statistics", "hashes_keys", "settings")
     class Member(_message.Message):
-        __slots__ = ("session_id", "value", "instance_id", "state", "weight", "max_shards", "rejoin_timeout_millis", "owned_shard_count", "assigned_shard_count", "failure_count", "accepted_shard_count", "drained", "load")
+        __slots__ = ("session_id", "value", "instance_id", "state", "weight", "max_shards", "rejoin_timeout_millis", "owned_shard_count", "assigned_shard_count", "failure_count", "accepted_shard_count", "drained", "load", "prepares", "zone", "version", "standby_shard_count", "preparing_shard_count")
         class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
             __slots__ = ()
             ACTIVE: _ClassVar[ShardSetInfo.Member.State]
@@ -177,6 +224,11 @@ class ShardSetInfo(_message.Message):
         ACCEPTED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
         DRAINED_FIELD_NUMBER: _ClassVar[int]
         LOAD_FIELD_NUMBER: _ClassVar[int]
+        PREPARES_FIELD_NUMBER: _ClassVar[int]
+        ZONE_FIELD_NUMBER: _ClassVar[int]
+        VERSION_FIELD_NUMBER: _ClassVar[int]
+        STANDBY_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+        PREPARING_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
         session_id: int
         value: bytes
         instance_id: str
@@ -190,9 +242,14 @@ class ShardSetInfo(_message.Message):
         accepted_shard_count: int
         drained: bool
         load: float
-        def __init__(self, session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., state: _Optional[_Union[ShardSetInfo.Member.State, str]] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., owned_shard_count: _Optional[int] = ..., assigned_shard_count: _Optional[int] = ..., failure_count: _Optional[int] = ..., accepted_shard_count: _Optional[int] = ..., drained: bool = ..., load: _Optional[float] = ...) -> None: ...
+        prepares: bool
+        zone: str
+        version: str
+        standby_shard_count: int
+        preparing_shard_count: int
+        def __init__(self, session_id: _Optional[int] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., state: _Optional[_Union[ShardSetInfo.Member.State, str]] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., owned_shard_count: _Optional[int] = ..., assigned_shard_count: _Optional[int] = ..., failure_count: _Optional[int] = ..., accepted_shard_count: _Optional[int] = ..., drained: bool = ..., load: _Optional[float] = ..., prepares: bool = ..., zone: _Optional[str] = ..., version: _Optional[str] = ..., standby_shard_count: _Optional[int] = ..., preparing_shard_count: _Optional[int] = ...) -> None: ...
     class Shard(_message.Message):
-        __slots__ = ("session_id", "token", "release_requested", "state", "assigned_worker_index", "pinned_worker_index", "load", "oversized", "unserved_millis")
+        __slots__ = ("session_id", "token", "release_requested", "state", "assigned_worker_index", "pinned_worker_index", "load", "oversized", "unserved_millis", "preparations")
         class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
             __slots__ = ()
             UNSPECIFIED: _ClassVar[ShardSetInfo.Shard.State]
@@ -209,6 +266,13 @@ class ShardSetInfo(_message.Message):
         UNASSIGNED: ShardSetInfo.Shard.State
         RESERVED: ShardSetInfo.Shard.State
         WAITING: ShardSetInfo.Shard.State
+        class Preparation(_message.Message):
+            __slots__ = ("worker_index", "complete")
+            WORKER_INDEX_FIELD_NUMBER: _ClassVar[int]
+            COMPLETE_FIELD_NUMBER: _ClassVar[int]
+            worker_index: int
+            complete: bool
+            def __init__(self, worker_index: _Optional[int] = ..., complete: bool = ...) -> None: ...
         SESSION_ID_FIELD_NUMBER: _ClassVar[int]
         TOKEN_FIELD_NUMBER: _ClassVar[int]
         RELEASE_REQUESTED_FIELD_NUMBER: _ClassVar[int]
@@ -218,6 +282,7 @@ class ShardSetInfo(_message.Message):
         LOAD_FIELD_NUMBER: _ClassVar[int]
         OVERSIZED_FIELD_NUMBER: _ClassVar[int]
         UNSERVED_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        PREPARATIONS_FIELD_NUMBER: _ClassVar[int]
         session_id: int
         token: int
         release_requested: bool
@@ -227,7 +292,8 @@ class ShardSetInfo(_message.Message):
         load: float
         oversized: bool
         unserved_millis: int
-        def __init__(self, session_id: _Optional[int] = ..., token: _Optional[int] = ..., release_requested: bool = ..., state: _Optional[_Union[ShardSetInfo.Shard.State, str]] = ..., assigned_worker_index: _Optional[int] = ..., pinned_worker_index: _Optional[int] = ..., load: _Optional[float] = ..., oversized: bool = ..., unserved_millis: _Optional[int] = ...) -> None: ...
+        preparations: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Shard.Preparation]
+        def __init__(self, session_id: _Optional[int] = ..., token: _Optional[int] = ..., release_requested: bool = ..., state: _Optional[_Union[ShardSetInfo.Shard.State, str]] = ..., assigned_worker_index: _Optional[int] = ..., pinned_worker_index: _Optional[int] = ..., load: _Optional[float] = ..., oversized: bool = ..., unserved_millis: _Optional[int] = ..., preparations: _Optional[_Iterable[_Union[ShardSetInfo.Shard.Preparation, _Mapping]]] = ...) -> None: ...
     REVISION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
@@ -235,6 +301,7 @@ class ShardSetInfo(_message.Message):
     ABSENT_WORKERS_FIELD_NUMBER: _ClassVar[int]
     STATISTICS_FIELD_NUMBER: _ClassVar[int]
     HASHES_KEYS_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_FIELD_NUMBER: _ClassVar[int]
     revision: int
     members: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Member]
     shards: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Shard]
@@ -242,7 +309,8 @@ class ShardSetInfo(_message.Message):
     absent_workers: _containers.RepeatedCompositeFieldContainer[ShardSetInfo.Member]
     statistics: ShardStatistics
     hashes_keys: bool
-    def __init__(self, revision: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardSetInfo.Shard, _Mapping]]] = ..., shard_count: _Optional[int] = ..., absent_workers: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., statistics: _Optional[_Union[ShardStatistics, _Mapping]] = ..., hashes_keys: bool = ...) -> None: ...
+    settings: ShardSetSettings
+    def __init__(self, revision: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardSetInfo.Shard, _Mapping]]] = ..., shard_count: _Optional[int] = ..., absent_workers: _Optional[_Iterable[_Union[ShardSetInfo.Member, _Mapping]]] = ..., statistics: _Optional[_Union[ShardStatistics, _Mapping]] = ..., hashes_keys: bool = ..., settings: _Optional[_Union[ShardSetSettings, _Mapping]] = ...) -> None: ...
 
 class ShardStatistics(_message.Message):
     __slots__ = ("load_ratio", "oversized_shard_count", "load_move_count", "unserved_millis", "max_unserved_millis")
@@ -259,7 +327,7 @@ class ShardStatistics(_message.Message):
     def __init__(self, load_ratio: _Optional[float] = ..., oversized_shard_count: _Optional[int] = ..., load_move_count: _Optional[int] = ..., unserved_millis: _Optional[int] = ..., max_unserved_millis: _Optional[int] = ...) -> None: ...
 
 class ShardSetSummary(_message.Message):
-    __slots__ = ("shard_set", "shard_count", "member_count", "unowned_shard_count", "reserved_shard_count", "releasing_shard_count", "stuck_shard_count", "stuck_member_count")
+    __slots__ = ("shard_set", "shard_count", "member_count", "unowned_shard_count", "reserved_shard_count", "releasing_shard_count", "stuck_shard_count", "stuck_member_count", "preparing_shard_count", "missing_standby_shard_count")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     MEMBER_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -268,6 +336,8 @@ class ShardSetSummary(_message.Message):
     RELEASING_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     STUCK_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     STUCK_MEMBER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    PREPARING_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MISSING_STANDBY_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     shard_set: str
     shard_count: int
     member_count: int
@@ -276,7 +346,9 @@ class ShardSetSummary(_message.Message):
     releasing_shard_count: int
     stuck_shard_count: int
     stuck_member_count: int
-    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., member_count: _Optional[int] = ..., unowned_shard_count: _Optional[int] = ..., reserved_shard_count: _Optional[int] = ..., releasing_shard_count: _Optional[int] = ..., stuck_shard_count: _Optional[int] = ..., stuck_member_count: _Optional[int] = ...) -> None: ...
+    preparing_shard_count: int
+    missing_standby_shard_count: int
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., member_count: _Optional[int] = ..., unowned_shard_count: _Optional[int] = ..., reserved_shard_count: _Optional[int] = ..., releasing_shard_count: _Optional[int] = ..., stuck_shard_count: _Optional[int] = ..., stuck_member_count: _Optional[int] = ..., preparing_shard_count: _Optional[int] = ..., missing_standby_shard_count: _Optional[int] = ...) -> None: ...
 
 class ListShardSetsResponse(_message.Message):
     __slots__ = ("revision", "shard_sets")
