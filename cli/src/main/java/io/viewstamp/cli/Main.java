@@ -1,5 +1,6 @@
 package io.viewstamp.cli;
 
+import io.viewstamp.cli.agent.AgentCommand;
 import io.viewstamp.cli.admin.BackupCommand;
 import io.viewstamp.cli.admin.BalancerCommands;
 import io.viewstamp.cli.admin.ConfirmRestartCommand;
@@ -48,6 +49,7 @@ public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DevCommand.class,
             ServerCommand.class,
+            AgentCommand.class,
             InitCommand.class,
             StatusCommand.class,
             TopCommand.class,

@@ -1,5 +1,9 @@
 package io.viewstamp.client;
 
+import io.viewstamp.client.spi.SessionRegistrar;
+import io.viewstamp.client.agent.AgentRegistrar;
+import io.viewstamp.client.agent.AgentProtocol;
+import java.nio.file.Path;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.viewstamp.client.core.call.ClientCore;
@@ -39,6 +43,8 @@ public final class ClientBuilder {
     private @Nullable ClientLoop loop;
     private @Nullable Transport transport;
     private @Nullable RandomGenerator random;
+    private @Nullable SessionRegistrar registrar;
+    private boolean usesAgentVariable = true;
 
     ClientBuilder() {}
 
@@ -139,6 +145,21 @@ public final class ClientBuilder {
         return this;
     }
 
+    /**
+     * Sets the socket of the "viewstamp agent" that ends this process's sessions as soon as it has exited. The default is
+     * the variable VIEWSTAMP_AGENT. Pass null if child processes work under this client's grants and can outlive it.
+     */
+    public ClientBuilder agentSocket(@Nullable Path socket) {
+        return sessionRegistrar(socket == null ? null : AgentRegistrar.getShared(socket));
+    }
+
+    /** Replaces the connection to an agent. */
+    public ClientBuilder sessionRegistrar(@Nullable SessionRegistrar registrar) {
+        this.registrar = registrar;
+        this.usesAgentVariable = false;
+        return this;
+    }
+
     /** Replaces Netty. With {@link #random} and {@link #directExecutor} the client is deterministic. */
     public ClientBuilder environment(ClientLoop loop, Transport transport) {
         this.loop = loop;
@@ -169,7 +190,7 @@ public final class ClientBuilder {
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
             return new DefaultClient(
-                    new ClientCore(settings, loop, transport, randomSource), callbackExecutor, connectionListener);
+                    new ClientCore(settings, loop, transport, randomSource), callbackExecutor, connectionListener, registrar);
         }
         ClientTls channelTls = tls;
         NettyEnvironment netty = new NettyEnvironment(
@@ -178,6 +199,11 @@ public final class ClientBuilder {
                         ? channelInitializer
                         : channelInitializer.andThen((channel, address) -> channelTls.secureChannel(channel)));
         return new DefaultClient(
-                new ClientCore(settings, netty, netty, randomSource), callbackExecutor, connectionListener);
+                new ClientCore(settings, netty, netty, randomSource), callbackExecutor, connectionListener, findRegistrar());
+    }
+
+    private @Nullable SessionRegistrar findRegistrar() {
+        String socket = usesAgentVariable ? System.getenv(AgentProtocol.SOCKET_VARIABLE) : null;
+        return socket == null || socket.isEmpty() ? registrar : AgentRegistrar.getShared(Path.of(socket));
     }
 }

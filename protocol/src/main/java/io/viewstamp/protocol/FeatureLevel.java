@@ -123,6 +123,9 @@ public final class FeatureLevel {
     /** A quorum records each renewal in memory, and the entry hold_limit shortens the wait after a revocation. */
     public static final int RENEWAL_RECORDS = 4;
 
+    /** A session stores the hash of a secret, with which report_exit ends it. */
+    public static final int EXIT_REPORTS = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node of {@code ownLevel} works: that of the previous release. */

@@ -15,7 +15,7 @@ public interface GroupService {
     /** Returns true for a request that uses the log, the session timers or the release tickets. */
     static boolean needsPrimary(ClientRequest request) {
         return switch (request.getBodyCase()) {
-            case WRITE, RENEW_SESSIONS, GET_SESSION, ACQUIRE_TICKET, RETURN_TICKET -> true;
+            case WRITE, RENEW_SESSIONS, REPORT_EXIT, GET_SESSION, ACQUIRE_TICKET, RETURN_TICKET -> true;
             case RANGE, READ_TXN, LIST_SESSIONS -> request.releaseBarrier() != 0;
             default -> false;
         };
@@ -30,6 +30,7 @@ public interface GroupService {
     /** Returns true for a request on which a session or a grant depends. */
     static boolean hasPriority(ClientRequest request) {
         return request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS
+                || request.getBodyCase() == Request.BodyCase.REPORT_EXIT
                 || request.getBodyCase() == Request.BodyCase.WATCH_GRANTS;
     }
 

@@ -35,6 +35,9 @@ public final class HeapSizes {
     /** The collector's region size in the node's JVM options. No object spans regions, so their ends stay unused. */
     private static final int REGION_BYTES = 4 << 20;
 
+    /** In addition to the bytes of its session. */
+    public static final int SECRET_HASH_BYTES = 48;
+
     private HeapSizes() {}
 
     /** Estimates the heap of elections that the {@code ElectionBudget} counts as {@code budgetBytes}. */

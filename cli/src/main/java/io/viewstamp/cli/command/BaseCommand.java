@@ -44,6 +44,10 @@ public abstract class BaseCommand implements Callable<Integer> {
         System.setProperty(prefix + "log.io.netty", logLevel == LogLevel.OFF ? "off" : "warn");
         // At the debug level gRPC logs every header, and so access tokens.
         System.setProperty(prefix + "log.io.grpc", logLevel == LogLevel.OFF ? "off" : "warn");
+        if (logLevel == null) {
+            // An unusable agent is an error in the setup, and nothing else would reveal it.
+            System.setProperty(prefix + "log.io.viewstamp.client.agent", "warn");
+        }
         System.setProperty(prefix + "showDateTime", "true");
         System.setProperty(prefix + "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         System.setProperty(prefix + "showShortLogName", "true");

@@ -81,7 +81,8 @@ public abstract class ClientCommand extends BaseCommand {
 
     /** A command may override this to change the client's settings. */
     protected ClientBuilder createClientBuilder() {
-        return ViewstampClient.builder();
+        // A supervisor's exit alone proves nothing about its COMMAND, so no command registers by default.
+        return ViewstampClient.builder().agentSocket(null);
     }
 
     private int runWithClient(EventLoopGroup loops) throws InterruptedException {

@@ -1,5 +1,7 @@
 package io.viewstamp.cli.election;
 
+import io.viewstamp.client.ClientBuilder;
+import io.viewstamp.cli.process.TreeToken;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.Durations;
@@ -65,6 +67,14 @@ public final class ElectCommand extends ClientCommand {
     /** Guarded by this, so that no signal is lost while the process starts. */
     private @Nullable GuardedProcess process;
 
+    private TreeToken treeToken = TreeToken.NONE;
+
+    @Override
+    protected ClientBuilder createClientBuilder() {
+        treeToken = TreeToken.create(getTerminal().environment());
+        return super.createClientBuilder().sessionRegistrar(treeToken.getRegistrar());
+    }
+
     @Override
     protected int run(ViewstampClient client) throws InterruptedException {
         Durations.checkRange("--ttl", ttl, Limits.MIN_SESSION_TTL_MILLIS, Limits.MAX_CANDIDATE_TTL_MILLIS);
@@ -99,7 +109,7 @@ public final class ElectCommand extends ClientCommand {
                 return signalBeforeStart.join().getExitCode();
             }
             started = GuardedProcess.start(
-                    command, createEnvironment(leadership), () -> getKillDeadlineNanos(leadership));
+                    command, createEnvironment(leadership), treeToken, () -> getKillDeadlineNanos(leadership));
             process = started;
         }
         OptionalInt exitCode = OptionalInt.empty();

@@ -1,5 +1,6 @@
 package io.viewstamp.cli.node;
 
+import io.viewstamp.cli.agent.Agent;
 import io.viewstamp.cli.command.BaseCommand;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "dev",
         header = "Run a local cluster in the foreground, for development.",
-        description = "All nodes run in this process and listen on 127.0.0.1. The first run initializes the cluster and"
+        description = "All nodes and an agent run in this process. The nodes listen on 127.0.0.1. The first run initializes the cluster and"
                 + " creates the namespace \"default\"; later runs continue with its data.")
 public final class DevCommand extends BaseCommand {
     private static final int DEFAULT_NODE_COUNT = 3;
@@ -108,11 +109,24 @@ public final class DevCommand extends BaseCommand {
                         1);
             }
             if (runner.runUnlessStopped(() -> prepareCluster(endpoints))) {
-                printInstructions(endpoints, httpAddresses.getFirst(), etcdAddresses.getFirst());
+                Path agentSocket = startAgent(endpoints);
+                printInstructions(endpoints, httpAddresses.getFirst(), etcdAddresses.getFirst(), agentSocket);
             }
             runner.waitForStop();
         }
         return ExitCode.SUCCESS;
+    }
+
+    /** The agent runs until the process exits. Returns its socket, or null if it cannot start; the cluster works without it. */
+    private @Nullable Path startAgent(List<String> endpoints) {
+        Path socket = dataDirectory.resolve("agent.sock").toAbsolutePath().normalize();
+        try {
+            Agent.start(socket, ViewstampClient.builder().endpoints(endpoints).directExecutor().build());
+            return socket;
+        } catch (CommandException e) {
+            getTerminal().printDiagnostic("running without an agent: " + e.getMessage());
+            return null;
+        }
     }
 
     private static List<HostAndPort> listAddresses(String optionName, int firstPort, int nodeCount) {
@@ -165,7 +179,7 @@ public final class DevCommand extends BaseCommand {
         }
     }
 
-    private void printInstructions(List<String> endpoints, HostAndPort httpAddress, HostAndPort etcdAddress) {
+    private void printInstructions(List<String> endpoints, HostAndPort httpAddress, HostAndPort etcdAddress, @Nullable Path agentSocket) {
         Terminal terminal = getTerminal();
         terminal.printLine("Viewstamp is ready on " + String.join(",", endpoints) + ", with its data in "
                 + dataDirectory + ". Ctrl-C stops it.");
@@ -173,6 +187,9 @@ public final class DevCommand extends BaseCommand {
         terminal.printLine("In another terminal:");
         if (basePort != ClientCommand.DEFAULT_ENDPOINT.port()) {
             terminal.printLine("  export VIEWSTAMP_ENDPOINTS=" + String.join(",", endpoints));
+        }
+        if (agentSocket != null) {
+            terminal.printLine("  export VIEWSTAMP_AGENT='" + agentSocket.toString().replace("'", "'\\''") + "'");
         }
         terminal.printLine("  viewstamp put greeting hello");
         terminal.printLine("  viewstamp get greeting");

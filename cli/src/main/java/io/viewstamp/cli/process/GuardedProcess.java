@@ -1,5 +1,6 @@
 package io.viewstamp.cli.process;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * this JVM is paused, and kills the tree at once if this JVM dies.
  *
  * <p>The JVM adopts the tree if its reaper is killed, so it must start nothing else. Only
- * {@link #signalGroup} may be called from a second thread.
+ * {@link #signalGroup} and {@link #waitForTreeExit} may be called from a second thread.
  */
 public final class GuardedProcess {
     /**
@@ -90,21 +91,22 @@ public final class GuardedProcess {
 
     /** Starts the command with this JVM's standard streams. deadlineNanos gives a {@link System#nanoTime} value. */
     public static GuardedProcess start(
-            List<String> command, Map<String, String> addedEnvironment, LongSupplier deadlineNanos)
+            List<String> command, Map<String, String> addedEnvironment, TreeToken token, LongSupplier deadlineNanos)
             throws InterruptedException {
-        return start(command, addedEnvironment, deadlineNanos, Redirect.INHERIT);
+        return start(command, addedEnvironment, token, deadlineNanos, Redirect.INHERIT);
     }
 
     /** Starts the command with pipes as its standard input and output, and with this JVM's standard error. */
     public static GuardedProcess startWithPipes(
-            List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
+            List<String> command, Map<String, String> addedEnvironment, TreeToken token, long deadlineNanos)
             throws InterruptedException {
-        return start(command, addedEnvironment, () -> deadlineNanos, Redirect.PIPE);
+        return start(command, addedEnvironment, token, () -> deadlineNanos, Redirect.PIPE);
     }
 
     private static GuardedProcess start(
             List<String> command,
             Map<String, String> addedEnvironment,
+            TreeToken token,
             LongSupplier deadlineNanos,
             Redirect inputAndOutput)
             throws InterruptedException {
@@ -117,7 +119,7 @@ public final class GuardedProcess {
                 ProcessHandle.current().descendants().collect(Collectors.toSet());
         Process process = null;
         try {
-            process = Reaper.createBuilder(startCommand, addedEnvironment)
+            process = Reaper.createBuilder(startCommand, addedEnvironment, token.transferToReaper())
                     .redirectInput(inputAndOutput)
                     .redirectOutput(inputAndOutput)
                     .redirectError(Redirect.INHERIT)
@@ -188,6 +190,11 @@ public final class GuardedProcess {
         process.waitFor(timeoutMillis, TimeUnit.MILLISECONDS);
         OptionalInt exitCode = Reaper.findExitCode(process);
         return hasDeadlinePassed() ? OptionalInt.empty() : exitCode;
+    }
+
+    /** Returns when the command and all its descendants have ended, or after the timeout. Callable from any thread. */
+    public void waitForTreeExit(Duration timeout) throws InterruptedException {
+        process.waitFor(timeout);
     }
 
     public void signalGroup(Signal signal) {

@@ -47,7 +47,7 @@ final class Reaper {
     private Reaper() {}
 
     /** The command gets this JVM's environment with the caller's locale, and {@code addedEnvironment}. */
-    static ProcessBuilder createBuilder(List<String> command, Map<String, String> addedEnvironment) throws IOException {
+    static ProcessBuilder createBuilder(List<String> command, Map<String, String> addedEnvironment, Map<String, String> tokenVariables) throws IOException {
         Path directoryLink = Path.of("/proc/" + ProcessHandle.current().pid() + "/cwd");
         // A JVM cannot start in a directory that was deleted. One that the user cannot enter can only be inherited.
         boolean inheritsDirectory =
@@ -72,7 +72,7 @@ final class Reaper {
                 "--norc",
                 "-p", // Ignores BASH_ENV and exported functions.
                 "-c",
-                Scripts.readScript("reaper.sh"),
+                Scripts.readScript("token.sh") + Scripts.readScript("reaper.sh"),
                 "viewstamp-reaper",
                 Long.toString(ProcessHandle.current().pid()));
         if (!inheritsDirectory) {
@@ -102,6 +102,8 @@ final class Reaper {
         SHELL_VARIABLES.forEach(environment::remove);
         builder.command().addAll(buildEnvCommand(environment, commandEnvironment));
         builder.command().addAll(command);
+        // The script does not export these.
+        environment.putAll(tokenVariables);
         return builder;
     }
 

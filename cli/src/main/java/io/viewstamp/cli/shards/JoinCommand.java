@@ -1,5 +1,8 @@
 package io.viewstamp.cli.shards;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Future;
+import io.viewstamp.cli.process.TreeToken;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
@@ -41,6 +44,8 @@ import picocli.CommandLine.Parameters;
             "  {\"event\": \"release\", \"shard\": 3, \"reason\": \"handoff\"}     or the reason \"lost\"",
             "Once it has stopped work on a shard, it answers on standard output:",
             "  {\"event\": \"released\", \"shard\": 3}",
+            "With --wait-ready it prints {\"event\": \"ready\"} once it can take shards. With --heartbeat-timeout it answers"
+                    + " each {\"event\": \"heartbeat\"} with the same.",
             "SIGTERM and SIGINT hand the shards over and then close COMMAND's input. So does a successor with the same"
                     + " --instance-id; the exit code is then 0. COMMAND is killed before a shard that it has not"
                     + " released can move; the exit code is then 3."
@@ -61,16 +66,20 @@ final class JoinCommand extends ClientCommand {
     @Mixin
     JoinOptions options = new JoinOptions();
 
-    /** Completes after the first join, so that a refused join starts nothing. */
+    /** Without --wait-ready, completes after the first join, so that a refused join starts nothing. */
     private final CompletableFuture<WorkerProcess> started = new CompletableFuture<>();
 
     private final CompletableFuture<Signal> stopSignal = new CompletableFuture<>();
     private OptionalInt exitCode = OptionalInt.empty();
+    private TreeToken treeToken = TreeToken.NONE;
+    private @Nullable Member latestMember;
 
     @Override
     protected ClientBuilder createClientBuilder() {
+        treeToken = TreeToken.create(getTerminal().environment());
         // Each release blocks a thread until COMMAND answers.
         return super.createClientBuilder()
+                .sessionRegistrar(treeToken.getRegistrar())
                 .driftMarginFraction(WorkerProcess.DRIFT_MARGIN)
                 .callbackExecutor(Thread::startVirtualThread);
     }
@@ -83,24 +92,45 @@ final class JoinCommand extends ClientCommand {
                 .forEach(signal -> signal.setHandler(() -> handleSignal(signal)));
         Supplier<CompletableFuture<Member>> joiner =
                 () -> joinSet(client.getNamespace(getNamespaceName()), shardOptions);
-        CompletableFuture<Member> firstJoin = joiner.get();
-        CompletableFuture.anyOf(firstJoin, stopSignal).join();
-        if (stopSignal.isDone()) {
-            return stopSignal.join().getExitCode();
+        if (!options.waitReady) {
+            CompletableFuture<Member> firstJoin = joiner.get();
+            CompletableFuture.anyOf(firstJoin, stopSignal).join();
+            if (stopSignal.isDone()) {
+                return stopSignal.join().getExitCode();
+            }
+            latestMember = firstJoin.join();
         }
         WorkerProcess worker = new WorkerProcess(
-                command,
-                createEnvironment(),
-                options.ttl,
-                options.releaseTimeout,
-                getTerminal().output());
+                command, createEnvironment(), treeToken, options, getTerminal().output());
         started.complete(worker);
         try {
-            return stopWorker(client, runMemberships(firstJoin.join(), joiner));
+            Member first = latestMember != null ? latestMember : joinWhenReady(joiner);
+            return stopWorker(client, first == null ? null : runMemberships(first, joiner));
+        } catch (CommandException e) {
+            leaveAfterFailure();
+            throw e;
         } finally {
             worker.terminateTree();
             client.close();
             drainOutput(worker);
+        }
+    }
+
+    /** Returns null if COMMAND exits, or a stop signal arrives, before the join has completed. */
+    private @Nullable Member joinWhenReady(Supplier<CompletableFuture<Member>> joiner) throws InterruptedException {
+        superviseUntil(() -> stopSignal.isDone() || started.join().isReady());
+        if (isStopping()) {
+            return null;
+        }
+        CompletableFuture<Member> firstJoin = joiner.get();
+        superviseUntil(() -> stopSignal.isDone() || firstJoin.isDone());
+        return isStopping() && firstJoin.state() != Future.State.SUCCESS ? null : firstJoin.join();
+    }
+
+    /** Tells the set that COMMAND has failed. A close of the client waits for this leave. */
+    private void leaveAfterFailure() {
+        if (latestMember != null) {
+            var _ = latestMember.membership().leaveAfterFailureAsync();
         }
     }
 
@@ -122,6 +152,7 @@ final class JoinCommand extends ClientCommand {
         Member member = first;
         while (true) {
             Member current = member;
+            latestMember = current;
             superviseUntil(() -> stopSignal.isDone()
                     || current.membership().isReplaced()
                     || !current.session().isOpen());
@@ -141,20 +172,19 @@ final class JoinCommand extends ClientCommand {
         }
     }
 
-    /** Hands over the shards, closes COMMAND's input and returns the exit code. */
-    private int stopWorker(ViewstampClient client, Member member) throws InterruptedException {
-        boolean isReplaced = member.membership().isReplaced();
+    /** Hands over the shards, closes COMMAND's input and returns the exit code. {@code member} is null without a join. */
+    private int stopWorker(ViewstampClient client, @Nullable Member member) throws InterruptedException {
+        boolean isReplaced = member != null && member.membership().isReplaced();
         boolean isRevoked = !isReplaced && !isStopping();
         if (!stopSignal.isDone() && !isReplaced && exitCode.orElse(ExitCode.SUCCESS) != ExitCode.SUCCESS) {
-            // The close waits for this leave.
-            var _ = member.membership().leaveAfterFailureAsync();
+            leaveAfterFailure();
         }
         CompletableFuture<Void> closed = client.closeAsync();
         // The close stops waiting for a release that is queued in COMMAND for longer than the release timeout.
         superviseUntil(() -> closed.isDone() && !started.join().holdsShards());
         started.join().closeInput();
         superviseFor(options.releaseTimeout);
-        if (isRevoked) {
+        if (member != null && isRevoked) {
             throw new CommandException(
                     ExitCode.UNAVAILABLE,
                     "session " + member.session().getId() + " was revoked, or its namespace was deleted or replaced");
@@ -194,7 +224,7 @@ final class JoinCommand extends ClientCommand {
     /** Keeps the watchdog's deadline current until {@code condition} holds or COMMAND has exited. */
     private void superviseUntil(BooleanSupplier condition) throws InterruptedException {
         while (exitCode.isEmpty() && !condition.getAsBoolean()) {
-            Thread.sleep(POLL_INTERVAL);
+            started.join().waitForTreeExit(POLL_INTERVAL);
             exitCode = started.join().pollExitCode();
         }
     }

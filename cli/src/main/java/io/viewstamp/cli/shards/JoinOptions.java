@@ -59,6 +59,16 @@ final class JoinOptions {
             description = "How long COMMAND may take to answer a release, and to exit. Default: 30s.")
     Duration releaseTimeout = Duration.ofMillis(Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS);
 
+    @Option(names = "--wait-ready", description = "Start COMMAND first, and join once it prints the event \"ready\".")
+    boolean waitReady;
+
+    @Option(
+            names = "--heartbeat-timeout",
+            paramLabel = "DURATION",
+            description = "Send heartbeats, and kill COMMAND if it answers none for this long. Default: no heartbeats.")
+    @Nullable
+    Duration heartbeatTimeout;
+
     /** Throws a usage error that names the first invalid option. */
     ShardOptions toShardOptions() {
         checkRange("--shards", shardCount, 1, Limits.MAX_SHARD_COUNT);
@@ -66,6 +76,10 @@ final class JoinOptions {
         Durations.checkRange("--rejoin-timeout", rejoinTimeout, 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
         Durations.checkRange(
                 "--release-timeout", releaseTimeout, 1, Limits.MAX_SHARD_TIMEOUT_MILLIS - KILL_DURATION.toMillis());
+        if (heartbeatTimeout != null) {
+            Durations.checkRange(
+                    "--heartbeat-timeout", heartbeatTimeout, Heartbeats.MIN_TIMEOUT_MILLIS, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+        }
         if (workerName.isEmpty()) {
             throw CommandException.ofUsage("--worker is empty");
         }

@@ -8,12 +8,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /** The JSON Lines protocol on a worker's standard input and output. No call blocks on a worker that does not read. */
@@ -38,13 +37,13 @@ final class WorkerPipes {
     private final Semaphore freeQueueBytes = new Semaphore(MAX_QUEUED_OUTPUT_BYTES);
     private final CompletableFuture<Boolean> outputCopied = new CompletableFuture<>();
 
-    /** Passes the shard of each answer to {@code onReleased}, and copies all other output to {@code otherOutput}. */
-    WorkerPipes(OutputStream workerInput, InputStream workerOutput, PrintStream otherOutput, IntConsumer onReleased) {
+    /** Offers each line with a JSON object to {@code eventHandler}, and copies all that it does not accept to {@code otherOutput}. */
+    WorkerPipes(OutputStream workerInput, InputStream workerOutput, PrintStream otherOutput, Predicate<JsonNode> eventHandler) {
         input = new PrintStream(workerInput, true, StandardCharsets.UTF_8);
         Thread.ofPlatform()
                 .name("viewstamp-worker-output")
                 .daemon()
-                .start(() -> readOutput(workerOutput, otherOutput, onReleased));
+                .start(() -> readOutput(workerOutput, otherOutput, eventHandler));
     }
 
     void sendAcquired(int shard, long token) {
@@ -54,6 +53,10 @@ final class WorkerPipes {
     void sendRelease(int shard, boolean isHandoff) {
         sendLine("{\"event\": \"release\", \"shard\": " + shard + ", \"reason\": \"" + (isHandoff ? "handoff" : "lost")
                 + "\"}");
+    }
+
+    void sendHeartbeat() {
+        sendLine("{\"event\": \"heartbeat\"}");
     }
 
     void closeInput() {
@@ -79,7 +82,7 @@ final class WorkerPipes {
         writer.execute(() -> input.print(line + "\n"));
     }
 
-    private void readOutput(InputStream workerOutput, PrintStream otherOutput, IntConsumer onReleased) {
+    private void readOutput(InputStream workerOutput, PrintStream otherOutput, Predicate<JsonNode> eventHandler) {
         ByteArrayOutputStream buffer = new ByteArrayOutputStream();
         boolean isLineStart = true;
         try (workerOutput) {
@@ -91,11 +94,7 @@ final class WorkerPipes {
                 }
                 boolean isLineEnd = next < 0 || next == '\n';
                 if (isLineEnd || buffer.size() >= MAX_RESPONSE_BYTES) {
-                    OptionalInt shard =
-                            isLineStart && isLineEnd ? parseResponse(buffer.toByteArray()) : OptionalInt.empty();
-                    if (shard.isPresent()) {
-                        onReleased.accept(shard.getAsInt());
-                    } else {
+                    if (!(isLineStart && isLineEnd && tryHandleEvent(buffer.toByteArray(), eventHandler))) {
                         copyOutput(buffer.toByteArray(), otherOutput);
                     }
                     buffer.reset();
@@ -109,15 +108,12 @@ final class WorkerPipes {
         }
     }
 
-    private OptionalInt parseResponse(byte[] line) {
+    private boolean tryHandleEvent(byte[] line, Predicate<JsonNode> eventHandler) {
         try {
-            JsonNode response = mapper.readTree(line);
-            return response.path("event").asText().equals("released")
-                            && response.path("shard").isInt()
-                    ? OptionalInt.of(response.path("shard").intValue())
-                    : OptionalInt.empty();
+            JsonNode event = mapper.readTree(line);
+            return event.isObject() && eventHandler.test(event);
         } catch (IOException e) {
-            return OptionalInt.empty();
+            return false;
         }
     }
 }

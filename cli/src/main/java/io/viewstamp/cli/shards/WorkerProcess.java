@@ -1,5 +1,8 @@
 package io.viewstamp.cli.shards;
 
+import java.util.Objects;
+import io.viewstamp.cli.process.TreeToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.GuardedProcess;
@@ -31,6 +34,7 @@ final class WorkerProcess {
 
     private final long noDeadlineNanos =
             System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
+    private final JoinOptions options;
     private final Duration releaseTimeout;
     private final long responseMarginNanos;
     private final GuardedProcess process;
@@ -48,18 +52,31 @@ final class WorkerProcess {
 
     private @Nullable UncheckedIOException watchdogError;
     private boolean terminated;
+    private boolean isReady;
+
+    /** Null without --heartbeat-timeout, before COMMAND is ready, and once its input is closed. */
+    private @Nullable Heartbeats heartbeats;
 
     WorkerProcess(
             List<String> command,
             Map<String, String> environment,
-            Duration ttl,
-            Duration releaseTimeout,
+            TreeToken treeToken,
+            JoinOptions options,
             PrintStream output)
             throws InterruptedException {
-        this.releaseTimeout = releaseTimeout;
-        this.responseMarginNanos = (long) (RESPONSE_MARGIN * (double) ttl.toNanos());
-        this.process = GuardedProcess.startWithPipes(command, environment, noDeadlineNanos);
-        this.pipes = new WorkerPipes(process.getInputPipe(), process.getOutputPipe(), output, this::onReply);
+        this.options = options;
+        this.releaseTimeout = options.releaseTimeout;
+        this.responseMarginNanos = (long) (RESPONSE_MARGIN * (double) options.ttl.toNanos());
+        this.process = GuardedProcess.startWithPipes(command, environment, treeToken, noDeadlineNanos);
+        this.pipes = new WorkerPipes(process.getInputPipe(), process.getOutputPipe(), output, this::handleEvent);
+        if (!options.waitReady) {
+            markReady();
+        }
+    }
+
+    /** Returns false while COMMAND has yet to print "ready". */
+    synchronized boolean isReady() {
+        return isReady;
     }
 
     synchronized void acquireShard(Session grantSession, int shard, long token) {
@@ -76,6 +93,9 @@ final class WorkerProcess {
         }
         if (watchdogError == null && !process.hasDeadlinePassed()) {
             pipes.sendAcquired(shard, token);
+            if (heartbeats != null) {
+                heartbeats.onEventSent();
+            }
         }
     }
 
@@ -111,14 +131,31 @@ final class WorkerProcess {
                                     + releaseTimeout.toMillis() + "ms"
                             : "the session could not be renewed; COMMAND was ended because it still held shards");
         }
-        return process.waitForExit(0);
+        OptionalInt exitCode = process.waitForExit(0);
+        if (exitCode.isEmpty() && heartbeats != null && !heartbeats.poll(System.nanoTime())) {
+            // A stopped or hung process would not react to SIGTERM, and its shards wait for its end.
+            process.terminateTree(System.nanoTime());
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "COMMAND was killed because it did not answer a heartbeat within --heartbeat-timeout "
+                            + Objects.requireNonNull(options.heartbeatTimeout).toMillis() + "ms");
+        }
+        return exitCode;
+    }
+
+    /** Returns early if COMMAND and its descendants end. */
+    void waitForTreeExit(Duration timeout) throws InterruptedException {
+        process.waitForTreeExit(timeout);
     }
 
     synchronized boolean holdsShards() {
         return !heldShards.isEmpty();
     }
 
-    void closeInput() {
+    synchronized void closeInput() {
+        // A later "ready" must not start heartbeats, which COMMAND could no longer read.
+        isReady = true;
+        heartbeats = null;
         pipes.closeInput();
     }
 
@@ -137,10 +174,43 @@ final class WorkerProcess {
         return pipes.whenOutputCopied();
     }
 
+    /** Returns false for ordinary output, which includes the events of options that are not set. */
+    private boolean handleEvent(JsonNode event) {
+        String name = event.path("event").asText();
+        JsonNode shard = event.path("shard");
+        if (name.equals("released") && shard.isInt()) {
+            onReleased(shard.intValue());
+        } else if (name.equals("ready") && options.waitReady) {
+            markReady();
+        } else if (name.equals("heartbeat") && options.heartbeatTimeout != null) {
+            onHeartbeat();
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private synchronized void markReady() {
+        if (!isReady && options.heartbeatTimeout != null) {
+            // The reader's thread can call this before the constructor has assigned the field pipes.
+            heartbeats = new Heartbeats(options.heartbeatTimeout, () -> pipes.sendHeartbeat(), System.nanoTime());
+        }
+        isReady = true;
+    }
+
+    private synchronized void onHeartbeat() {
+        if (heartbeats != null) {
+            heartbeats.onHeartbeat();
+        }
+    }
+
     /** Ignores an answer without a request. */
-    private synchronized void onReply(int shard) {
+    private synchronized void onReleased(int shard) {
         if (!releases.containsKey(shard)) {
             return;
+        }
+        if (heartbeats != null) {
+            heartbeats.onAnswer();
         }
         if (releases.firstEntry().getKey() == shard && !process.hasDeadlinePassed()) {
             startReleaseTimeout();

@@ -47,6 +47,18 @@ while read -r uptime _ </proc/uptime; do
 done
 
 kill -STOP -- "-$session_id"
+# The scans of /proc below are slow. If the JVM has died long before the deadline, a living reaper's descendants are
+# killed first, so that it can tell the agent at once.
+if ((remaining > 50)); then
+  stop_children "$reaper_pid"
+  kill -KILL "${stopped[@]}"
+  stopped=()
+  for _ in {1..10}; do
+    kill -CONT "$reaper_pid" || break
+    sleep 0.01
+  done
+fi
+
 stop_tree "$reaper_pid"
 previous_count=-1
 while ((${#stopped[@]} > previous_count)); do
@@ -58,4 +70,7 @@ while ((${#stopped[@]} > previous_count)); do
   stop_matching limits "^Max file locks +$marker "
   stop_matching stat "\) . [0-9]+ [0-9]+ $session_id [^)]*$"
 done
+unset "stopped[$reaper_pid]"
 kill -KILL -- "-$session_id" "${stopped[@]}"
+# The reaper exits by itself once it has no descendant.
+kill -CONT "$reaper_pid"

@@ -1,5 +1,6 @@
 package io.viewstamp.client.internal;
 
+import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.ConnectionListener;
@@ -35,11 +36,13 @@ public final class DefaultClient implements ViewstampClient {
     private final ClientContext context;
     private final ShardRegistry shardRegistry;
     private final long timeoutNanos;
+    private final @Nullable SessionRegistrar registrar;
 
     private final NamespaceHandles namespaces = new NamespaceHandles();
     private final Signal closed = new Signal();
 
-    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener) {
+    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener, @Nullable SessionRegistrar registrar) {
+        this.registrar = registrar;
         this.context = new ClientContext(core, callbackExecutor);
         this.shardRegistry = new ShardRegistry(context);
         this.timeoutNanos = Durations.toPositiveNanos(
@@ -69,7 +72,7 @@ public final class DefaultClient implements ViewstampClient {
             NamespaceChannel channel = new NamespaceChannel(context.getCore(), key);
             return new DefaultNamespace(
                     new DefaultRawNamespace(context, channel, timeoutNanos),
-                    new SessionKeeper(context, channel, session -> new ShardMemberships(session, shardRegistry)));
+                    new SessionKeeper(context, channel, registrar, session -> new ShardMemberships(session, shardRegistry)));
         });
     }
 

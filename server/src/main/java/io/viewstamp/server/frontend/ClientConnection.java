@@ -298,7 +298,7 @@ public final class ClientConnection implements ChannelListener {
     }
 
     private void dispatchToControlPlane(ClientRequest request, int weight) {
-        Response refusal = access.checkControlRequest(request.toMessage());
+        Response refusal = access.checkControlRequest(request.toMessage(), context.routes()::find);
         if (refusal != null) {
             send(refusal);
             return;

@@ -1,5 +1,7 @@
 package io.viewstamp.server.frontend;
 
+import io.viewstamp.server.api.ControlPlane;
+import java.util.function.LongFunction;
 import static io.viewstamp.security.Principal.ALL_NAMESPACES;
 
 import io.viewstamp.protocol.AdminRequest;
@@ -48,6 +50,11 @@ final class RequestAccess {
     /** {@code namespace} is the name that the cluster has published for the request's group id. */
     @Nullable
     Response checkGroupRequest(ClientRequest request, String namespace) {
+        // The secret authorizes a report. Failures and notices contain the group's name, so the client must know that.
+        if (request.getBodyCase() == Request.BodyCase.REPORT_EXIT
+                && request.toMessage().getReportExit().getNamespace().equals(namespace)) {
+            return null;
+        }
         Right required = switch (request.getBodyCase()) {
             case RANGE,
                     READ_TXN,
@@ -77,9 +84,14 @@ final class RequestAccess {
 
     /** Checks a resolve or admin request. The refusal does not depend on whether the namespace exists. */
     @Nullable
-    Response checkControlRequest(Request request) {
+    Response checkControlRequest(Request request, LongFunction<@Nullable Route> findRoute) {
         if (request.hasResolve()) {
-            return checkRight(request, request.getResolve().getNamespace(), Right.READ);
+            String namespace = request.getResolve().getNamespace();
+            long knownGroupId = request.getResolve().getKnownGroupId();
+            Route known = knownGroupId == 0 || ControlPlane.isCatalogGroup(knownGroupId) ? null : findRoute.apply(knownGroupId);
+            return known != null && known.getNamespace().equals(namespace)
+                    ? null
+                    : checkRight(request, namespace, Right.READ);
         }
         AdminRequest admin = request.getAdmin();
         if (admin.hasStatus() && !admin.getStatus().getNamespace().isEmpty()) {

@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.commands;
 
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.SessionSecrets;
+import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 
 import io.viewstamp.protocol.Command;
@@ -28,12 +32,18 @@ final class SessionCommands implements CommandHandler {
     @Override
     public void validate(Command command) {
         switch (command.getBodyCase()) {
-            case OPEN_SESSION ->
+            case OPEN_SESSION -> {
+                int hashBytes = command.getOpenSession().getSecretHash().size();
+                if (hashBytes != 0 && hashBytes != SessionSecrets.HASH_BYTES) {
+                    throw newInvalidArgument(
+                            "secret_hash has " + hashBytes + " bytes instead of " + SessionSecrets.HASH_BYTES);
+                }
                 checkBounds(
                         "ttl_millis",
                         command.getOpenSession().getTtlMillis(),
                         Limits.MIN_SESSION_TTL_MILLIS,
                         MAX_SESSION_TTL_MILLIS);
+            }
             case CLOSE_SESSION, REVOKE_SESSION -> {}
             default -> throw CommandHandler.newForeignCommandException(command);
         }
@@ -48,10 +58,13 @@ final class SessionCommands implements CommandHandler {
                     // The holder of this id in the previous group could renew the new session.
                     state.lockWait.checkEnded();
                 }
+                OpenSessionRequest request = state.hasFeatureLevel(FeatureLevel.EXIT_REPORTS)
+                        ? command.getOpenSession()
+                        : command.getOpenSession().toBuilder().clearSecretHash().build();
                 Session session = state.shardSets.incarnations.executeWithNextNumber(
                         execution.getOpNumber(),
                         state.keys.getRevision(),
-                        generation -> state.sessions.openSession(command.getOpenSession(), generation));
+                        generation -> state.sessions.openSession(request, generation));
                 state.effects.openedSession = session;
                 result.setSession(state.describeSession(session, session.ttlMillis));
             }
@@ -70,6 +83,7 @@ final class SessionCommands implements CommandHandler {
 
     @Override
     public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
-        return command.hasOpenSession() ? HeapSizes.SESSION_BYTES : 0;
+        return (command.hasOpenSession() ? HeapSizes.SESSION_BYTES : 0L)
+                + (command.getOpenSession().getSecretHash().isEmpty() ? 0 : HeapSizes.SECRET_HASH_BYTES);
     }
 }

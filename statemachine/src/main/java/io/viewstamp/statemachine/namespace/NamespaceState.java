@@ -172,6 +172,7 @@ public final class NamespaceState implements FeatureLevelSource {
     public long estimateHeapBytes() {
         return keys.getHeapBytes()
                 + (long) sessions.getSessions().size() * HeapSizes.SESSION_BYTES
+                + (long) sessions.getSecretHashCount() * HeapSizes.SECRET_HASH_BYTES
                 + acquisitions.estimateHeapBytes()
                 + HeapSizes.estimateElections(
                         elections.getStoredBytes(), elections.getElectionCount(), shardSets.getShardSetCount())

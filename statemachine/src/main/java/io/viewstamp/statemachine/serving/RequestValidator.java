@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.serving;
 
+import io.viewstamp.protocol.SessionSecrets;
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import static io.viewstamp.statemachine.RequestChecks.checkSize;
 import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
@@ -51,6 +52,8 @@ final class RequestValidator {
         switch (request.getBodyCase()) {
             case WRITE -> validateWrite(request.getWrite(), caller);
             case ACQUIRE_TICKET -> validateTicketRequest(request.getAcquireTicket(), caller);
+            case REPORT_EXIT ->
+                checkSize("secret", request.getReportExit().getSecret().size(), SessionSecrets.SECRET_BYTES);
             case RANGE -> validateRange(request.getRange());
             case READ_TXN -> {
                 if (validateTxn(request.getReadTxn())) {

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.serving;
 
+import io.viewstamp.protocol.ReportExitResponse;
+import io.viewstamp.protocol.ReportExitRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
@@ -133,7 +135,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     static boolean canHandle(ClientRequest request) {
         return switch (request.getBodyCase()) {
-            case WRITE, RENEW_SESSIONS, ACQUIRE_TICKET, RETURN_TICKET -> true;
+            case WRITE, RENEW_SESSIONS, REPORT_EXIT, ACQUIRE_TICKET, RETURN_TICKET -> true;
             default -> false;
         };
     }
@@ -144,6 +146,7 @@ final class WriteProcessor implements PrimaryInputs {
             case WRITE -> {
                 return trySubmitWrite(request, caller);
             }
+            case REPORT_EXIT -> reportExit(request.toMessage(), caller);
             case ACQUIRE_TICKET -> grantTicket(request.toMessage(), caller);
             case RETURN_TICKET -> {
                 tickets.returnTicket(request.toMessage().getReturnTicket());
@@ -176,6 +179,38 @@ final class WriteProcessor implements PrimaryInputs {
     private void renewSessions(Request request, Caller caller) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
         planScheduler.onRenewed(request.getRenewSessions().getSessionsList());
+        answerAfterConfirmation(request, caller);
+    }
+
+    /**
+     * A session's hash never changes, so the secret is checked here and stays out of the log. A report without the secret
+     * costs no log entry. Its answer waits for a quorum, because a deposed primary may not know the session.
+     */
+    private void reportExit(Request request, Caller caller) {
+        ReportExitRequest report = request.getReportExit();
+        Session session = state.sessions.findSession(report.getSession());
+        if (session != null
+                && report.getGroupId() == getGroupId()
+                && report.getSession().getGeneration() == session.generation
+                && session.hasSecret(report.getSecret())) {
+            submitEntry(
+                    LogEntry.newBuilder()
+                            .setExpireSessions(SessionList.newBuilder().addSessions(report.getSession())),
+                    request,
+                    caller);
+        } else {
+            answerAfterConfirmation(request, caller);
+        }
+    }
+
+    private static void answerExitReport(long requestId, Caller caller, boolean hasEnded) {
+        caller.send(Response.newBuilder()
+                .setId(requestId)
+                .setReportExit(ReportExitResponse.newBuilder().setEnded(hasEnded))
+                .build());
+    }
+
+    private void answerAfterConfirmation(Request request, Caller caller) {
         if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
             throw RequestException.newOverloaded(
                     MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");
@@ -297,6 +332,10 @@ final class WriteProcessor implements PrimaryInputs {
     private void answerOldestRequest() {
         UnconfirmedRequest confirmed = unconfirmedRequests.remove();
         Request request = confirmed.request();
+        if (request.hasReportExit()) {
+            answerExitReport(request.getId(), confirmed.caller(), false);
+            return;
+        }
         answerRenewal(
                 request,
                 confirmed.caller(),
@@ -365,6 +404,8 @@ final class WriteProcessor implements PrimaryInputs {
         if (request != null && caller != null) {
             if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS) {
                 answerRenewal(request.toMessage(), caller, false);
+            } else if (request.getBodyCase() == Request.BodyCase.REPORT_EXIT) {
+                answerExitReport(request.id(), caller, !state.effects.endedSessions.isEmpty());
             } else {
                 sendResult(request, submission.entry(), caller, result);
             }

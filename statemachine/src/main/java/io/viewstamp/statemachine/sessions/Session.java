@@ -1,5 +1,10 @@
 package io.viewstamp.statemachine.sessions;
 
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.SessionSecrets;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
 /** The replicated state of one session. Its deadline is not replicated; see {@link SessionTimers}. */
 public final class Session {
     static final long NOT_IDLE = -1;
@@ -7,6 +12,9 @@ public final class Session {
     public final long id;
     public final long generation;
     public final long ttlMillis;
+
+    /** Null unless an agent may end the session. Never modified. */
+    final byte @Nullable [] secretHash;
 
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
@@ -28,10 +36,19 @@ public final class Session {
 
     boolean hasEnded;
 
-    Session(long id, long generation, long ttlMillis) {
+    Session(long id, long generation, long ttlMillis, ByteString secretHash) {
         this.id = id;
         this.generation = generation;
         this.ttlMillis = ttlMillis;
+        this.secretHash = secretHash.isEmpty() ? null : secretHash.toByteArray();
+    }
+
+    public boolean hasSecret(ByteString secret) {
+        return secretHash != null && MessageDigest.isEqual(secretHash, SessionSecrets.computeHash(secret));
+    }
+
+    ByteString getSecretHash() {
+        return secretHash == null ? ByteString.EMPTY : ByteString.copyFrom(secretHash);
     }
 
     boolean isIdle() {

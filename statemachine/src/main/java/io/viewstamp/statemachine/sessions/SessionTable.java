@@ -30,6 +30,7 @@ public final class SessionTable {
     private final TreeMap<Long, Integer> sessionCountsByTtl = new TreeMap<>();
 
     private int idleSessionCount;
+    private int secretHashCount;
     public long nextSessionId = 1;
 
     /** From feature level 4: an upper bound of the last revision at which a put made an ephemeral key persistent, or 0. */
@@ -49,6 +50,10 @@ public final class SessionTable {
 
     public Collection<Session> getSessions() {
         return orderedSessions;
+    }
+
+    public int getSecretHashCount() {
+        return secretHashCount;
     }
 
     boolean hasIdleSessions() {
@@ -93,7 +98,7 @@ public final class SessionTable {
         while (id == 0 || sessions.containsKey(id)) {
             id = nextSessionId++;
         }
-        Session session = new Session(id, generation, request.getTtlMillis());
+        Session session = new Session(id, generation, request.getTtlMillis(), request.getSecretHash());
         addSession(session);
         return session;
     }
@@ -103,6 +108,7 @@ public final class SessionTable {
             throw new IllegalStateException("session_id=" + added.id + " is added twice");
         }
         orderedSessions.addLast(added);
+        secretHashCount += added.secretHash == null ? 0 : 1;
         if (added.ttlMillis > Limits.MAX_DELETION_WAIT_MILLIS) {
             longSessions.put(added.id, added);
         }
@@ -127,6 +133,7 @@ public final class SessionTable {
     public void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
+        secretHashCount -= session.secretHash == null ? 0 : 1;
         longSessions.remove(session.id);
         earlierLockSessionIds.remove(session.id);
         orderedSessions.markEnded(session);
@@ -188,6 +195,7 @@ public final class SessionTable {
                         .setId(captured[index].id)
                         .setGeneration(captured[index].generation)
                         .setTtlMillis(captured[index].ttlMillis)
+                        .setSecretHash(captured[index].getSecretHash())
                         .setReacquisitionRevision(reacquisitionRevisions[index])
                         .setConfirmationNumber(confirmationNumbers[index])
                         .setConfirmedKeyBits(confirmedKeyBits[index])
@@ -204,7 +212,7 @@ public final class SessionTable {
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {
-            Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());
+            Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis(), state.getSecretHash());
             session.idleSinceMillis = state.getIdleSinceMillis();
             session.reacquisitionRevision = state.getReacquisitionRevision();
             session.confirmationNumber = state.getConfirmationNumber();

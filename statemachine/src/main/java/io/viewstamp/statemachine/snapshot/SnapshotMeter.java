@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.snapshot;
 
+import io.viewstamp.statemachine.format.SessionState;
 import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.elections.ElectionBudget;
@@ -36,7 +37,10 @@ public final class SnapshotMeter {
     /** Adds one encoded element of a field of the {@link SnapshotHeader}. */
     void addHeaderElement(int fieldNumber, ByteString element) throws IOException {
         switch (fieldNumber) {
-            case SnapshotHeader.SESSIONS_FIELD_NUMBER -> addBytes(HeapSizes.SESSION_BYTES, HeapDiscount.SESSION_BYTES);
+            case SnapshotHeader.SESSIONS_FIELD_NUMBER -> {
+                boolean hasSecretHash = !SessionState.parseFrom(element).getSecretHash().isEmpty();
+                addBytes(HeapSizes.SESSION_BYTES + (hasSecretHash ? HeapSizes.SECRET_HASH_BYTES : 0L), HeapDiscount.SESSION_BYTES);
+            }
             case SnapshotHeader.CLIENTS_FIELD_NUMBER ->
                 addBytes((long) HeapSizes.CLIENT_BYTES + element.size(), HeapDiscount.CLIENT_BYTES);
             case SnapshotHeader.ELECTIONS_FIELD_NUMBER -> {

@@ -103,6 +103,11 @@ public final class NamespaceChannel {
         owner = handle;
     }
 
+    /** Sets the group id that look-ups present instead of the read right. */
+    public void setKnownGroupId(long groupId) {
+        routes.setKnownGroupId(groupId);
+    }
+
     /** Adopts {@code route} if it is newer than the known one. */
     public void offerRoute(Route route) {
         addToCore();

@@ -21,19 +21,21 @@ final class ResolveCall extends AnyNodeCall {
 
     private final String namespace;
     private final long retiredGroupId;
+    private final long knownGroupId;
     private int denialCount;
 
     ResolveCall(
-            AnyNodeCalls calls, String namespace, long retiredGroupId, boolean connectedFirst, Completion completion) {
+            AnyNodeCalls calls, String namespace, long retiredGroupId, long knownGroupId, boolean connectedFirst, Completion completion) {
         super(calls, calls.runtime.getNowNanos() + TIMEOUT_NANOS, connectedFirst, completion);
         this.namespace = namespace;
         this.retiredGroupId = retiredGroupId;
+        this.knownGroupId = knownGroupId;
     }
 
     @Override
     Request.Builder createRequest(long nowNanos) {
         return Request.newBuilder()
-                .setResolve(ResolveRequest.newBuilder().setNamespace(namespace).setRetiredGroupId(retiredGroupId));
+                .setResolve(ResolveRequest.newBuilder().setNamespace(namespace).setRetiredGroupId(retiredGroupId).setKnownGroupId(knownGroupId));
     }
 
     @Override

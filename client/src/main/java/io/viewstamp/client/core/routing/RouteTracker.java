@@ -53,6 +53,9 @@ public final class RouteTracker {
     /** Group ids increase, so no group with an id up to this one can have the namespace's name any more. */
     private long retiredGroupId;
 
+    /** Lets a client without the read right resolve the name; 0 in any other client than an agent. */
+    private long knownGroupId;
+
     private int viewCount;
     private long nextResolveNanos = NEVER;
     private int resolveCount;
@@ -82,6 +85,10 @@ public final class RouteTracker {
     /** Returns a number that increases with each later view. */
     public int getViewCount() {
         return viewCount;
+    }
+
+    public void setKnownGroupId(long groupId) {
+        knownGroupId = groupId;
     }
 
     public void setLastError(Failure failure) {
@@ -283,7 +290,7 @@ public final class RouteTracker {
                     listener.onMembersChanged();
                 });
         // With a route, the connected nodes are the members that do not work.
-        resolveCall = new ResolveCall(anyNodeCalls, namespace, retiredGroupId, route == null, completion);
+        resolveCall = new ResolveCall(anyNodeCalls, namespace, retiredGroupId, knownGroupId, route == null, completion);
         resolveCall.start();
     }
 

@@ -1,5 +1,11 @@
 package io.viewstamp.client.internal.session;
 
+import org.jspecify.annotations.Nullable;
+import io.viewstamp.protocol.SessionSecrets;
+import io.viewstamp.protocol.ReportExitRequest;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.core.call.Call;
@@ -37,6 +43,8 @@ public final class SessionKeeper {
     private final ClientContext context;
     private final NamespaceChannel channel;
     private final Function<DefaultSession, SessionShards> shardsFactory;
+    private final @Nullable SessionRegistrar registrar;
+    private final Map<DefaultSession, ReportExitRequest> registrations = new HashMap<>(0);
     private final DeadlineTimer deadlineTimer;
     private final Map<DefaultSession, Schedule> schedules = new LinkedHashMap<>();
 
@@ -49,7 +57,8 @@ public final class SessionKeeper {
     }
 
     public SessionKeeper(
-            ClientContext context, NamespaceChannel channel, Function<DefaultSession, SessionShards> shardsFactory) {
+            ClientContext context, NamespaceChannel channel, @Nullable SessionRegistrar registrar, Function<DefaultSession, SessionShards> shardsFactory) {
+        this.registrar = registrar;
         this.shardsFactory = shardsFactory;
         this.context = context;
         this.channel = channel;
@@ -73,8 +82,10 @@ public final class SessionKeeper {
         }
         // A retry may return the stored result of the first attempt, so the TTL counts from before that attempt.
         long firstSendNanos = context.getNowNanos();
+        ByteString secret = registrar == null ? ByteString.EMPTY : registrar.createSecret();
+        ByteString secretHash = secret.isEmpty() ? secret : ByteString.copyFrom(SessionSecrets.computeHash(secret));
         Command command = Command.newBuilder()
-                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis))
+                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis).setSecretHash(secretHash))
                 .build();
         Completion completion = Completion.of(
                 response -> {
@@ -83,6 +94,7 @@ public final class SessionKeeper {
                     channel.setGroupEndListener(
                             failure -> listSessions().forEach(ended -> ended.end(LossReason.SESSION_ENDED, failure)));
                     schedules.put(session, new Schedule());
+                    registerSession(session, secret);
                     scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
                     future.runUnlessDelivered(() -> context.runOnLoop(session::startClose));
                     if (context.refusesNewSessions()) {
@@ -95,7 +107,24 @@ public final class SessionKeeper {
         return future;
     }
 
+    private void registerSession(DefaultSession session, ByteString secret) {
+        if (registrar != null) {
+            ReportExitRequest report = ReportExitRequest.newBuilder()
+                    .setNamespace(channel.getName())
+                    .setGroupId(session.getGroupId())
+                    .setSession(session.getReference())
+                    .setSecret(secret)
+                    .build();
+            registrations.put(session, report);
+            registrar.registerSession(report);
+        }
+    }
+
     void removeSession(DefaultSession session) {
+        ReportExitRequest report = registrations.remove(session);
+        if (registrar != null && report != null) {
+            registrar.unregisterSession(report);
+        }
         schedules.remove(session);
         if (schedules.isEmpty()) {
             deadlineTimer.cancel();

@@ -1,0 +1,21 @@
+package io.viewstamp.protocol;
+
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** The secret that lets an agent end one session, and the hash that the session stores. */
+public final class SessionSecrets {
+    public static final int SECRET_BYTES = 32;
+    public static final int HASH_BYTES = 32;
+
+    private SessionSecrets() {}
+
+    public static byte[] computeHash(ByteString secret) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(secret.toByteArray());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
+    }
+}
