@@ -6,12 +6,32 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class OpenSessionRequest(_message.Message):
-    __slots__ = ("ttl_millis", "session_id")
+    __slots__ = ("ttl_millis", "session_id", "secret_hash")
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    SECRET_HASH_FIELD_NUMBER: _ClassVar[int]
     ttl_millis: int
     session_id: int
-    def __init__(self, ttl_millis: _Optional[int] = ..., session_id: _Optional[int] = ...) -> None: ...
+    secret_hash: bytes
+    def __init__(self, ttl_millis: _Optional[int] = ..., session_id: _Optional[int] = ..., secret_hash: _Optional[bytes] = ...) -> None: ...
+
+class ReportExitRequest(_message.Message):
+    __slots__ = ("namespace", "group_id", "session", "secret")
+    NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SECRET_FIELD_NUMBER: _ClassVar[int]
+    namespace: str
+    group_id: int
+    session: SessionRef
+    secret: bytes
+    def __init__(self, namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., session: _Optional[_Union[SessionRef, _Mapping]] = ..., secret: _Optional[bytes] = ...) -> None: ...
+
+class ReportExitResponse(_message.Message):
+    __slots__ = ("ended",)
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    ended: bool
+    def __init__(self, ended: bool = ...) -> None: ...
 
 class SessionRef(_message.Message):
     __slots__ = ("session_id", "generation")

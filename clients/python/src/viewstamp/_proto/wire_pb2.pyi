@@ -95,7 +95,7 @@ class HelloReply(_message.Message):
     def __init__(self, protocol_version: _Optional[int] = ..., cluster_id: _Optional[int] = ..., node_name: _Optional[str] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., feature_level: _Optional[int] = ..., witnessed: bool = ..., disk: _Optional[_Union[DiskVersion, _Mapping]] = ..., successor_address: _Optional[str] = ..., advertised_address: _Optional[str] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "group_id", "write", "range", "read_txn", "renew_sessions", "get_session", "get_leader", "get_shard_set", "watch", "observe_leader", "watch_grants", "cancel_stream", "request_progress", "get_namespace_info", "ping", "locate_primary", "resolve", "admin", "list_sessions", "list_shard_sets", "observe_shard_set", "list_elections", "acquire_ticket", "return_ticket", "timeout_millis", "release_barrier", "release_ticket")
+    __slots__ = ("id", "group_id", "write", "range", "read_txn", "renew_sessions", "get_session", "get_leader", "get_shard_set", "watch", "observe_leader", "watch_grants", "cancel_stream", "request_progress", "get_namespace_info", "ping", "locate_primary", "resolve", "admin", "list_sessions", "list_shard_sets", "observe_shard_set", "list_elections", "acquire_ticket", "return_ticket", "report_exit", "timeout_millis", "release_barrier", "release_ticket")
     ID_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
@@ -121,6 +121,7 @@ class Request(_message.Message):
     LIST_ELECTIONS_FIELD_NUMBER: _ClassVar[int]
     ACQUIRE_TICKET_FIELD_NUMBER: _ClassVar[int]
     RETURN_TICKET_FIELD_NUMBER: _ClassVar[int]
+    REPORT_EXIT_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     RELEASE_BARRIER_FIELD_NUMBER: _ClassVar[int]
     RELEASE_TICKET_FIELD_NUMBER: _ClassVar[int]
@@ -149,13 +150,14 @@ class Request(_message.Message):
     list_elections: _elections_pb2.ListElectionsRequest
     acquire_ticket: AcquireTicketRequest
     return_ticket: int
+    report_exit: _sessions_pb2.ReportExitRequest
     timeout_millis: int
     release_barrier: int
     release_ticket: int
-    def __init__(self, id: _Optional[int] = ..., group_id: _Optional[int] = ..., write: _Optional[_Union[_namespace_pb2.Write, _Mapping]] = ..., range: _Optional[_Union[_keys_pb2.RangeRequest, _Mapping]] = ..., read_txn: _Optional[_Union[_keys_pb2.TxnRequest, _Mapping]] = ..., renew_sessions: _Optional[_Union[_sessions_pb2.RenewSessionsRequest, _Mapping]] = ..., get_session: _Optional[_Union[_sessions_pb2.GetSessionRequest, _Mapping]] = ..., get_leader: _Optional[_Union[_elections_pb2.GetLeaderRequest, _Mapping]] = ..., get_shard_set: _Optional[_Union[_shards_pb2.GetShardSetRequest, _Mapping]] = ..., watch: _Optional[_Union[_watch_pb2.WatchRequest, _Mapping]] = ..., observe_leader: _Optional[_Union[_elections_pb2.ObserveLeaderRequest, _Mapping]] = ..., watch_grants: _Optional[_Union[_elections_pb2.WatchGrantsRequest, _Mapping]] = ..., cancel_stream: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., request_progress: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., get_namespace_info: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., ping: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., locate_primary: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., resolve: _Optional[_Union[ResolveRequest, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., list_sessions: _Optional[_Union[_sessions_pb2.ListSessionsRequest, _Mapping]] = ..., list_shard_sets: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., observe_shard_set: _Optional[_Union[_shards_pb2.ObserveShardSetRequest, _Mapping]] = ..., list_elections: _Optional[_Union[_elections_pb2.ListElectionsRequest, _Mapping]] = ..., acquire_ticket: _Optional[_Union[AcquireTicketRequest, _Mapping]] = ..., return_ticket: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., release_barrier: _Optional[int] = ..., release_ticket: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., group_id: _Optional[int] = ..., write: _Optional[_Union[_namespace_pb2.Write, _Mapping]] = ..., range: _Optional[_Union[_keys_pb2.RangeRequest, _Mapping]] = ..., read_txn: _Optional[_Union[_keys_pb2.TxnRequest, _Mapping]] = ..., renew_sessions: _Optional[_Union[_sessions_pb2.RenewSessionsRequest, _Mapping]] = ..., get_session: _Optional[_Union[_sessions_pb2.GetSessionRequest, _Mapping]] = ..., get_leader: _Optional[_Union[_elections_pb2.GetLeaderRequest, _Mapping]] = ..., get_shard_set: _Optional[_Union[_shards_pb2.GetShardSetRequest, _Mapping]] = ..., watch: _Optional[_Union[_watch_pb2.WatchRequest, _Mapping]] = ..., observe_leader: _Optional[_Union[_elections_pb2.ObserveLeaderRequest, _Mapping]] = ..., watch_grants: _Optional[_Union[_elections_pb2.WatchGrantsRequest, _Mapping]] = ..., cancel_stream: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., request_progress: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., get_namespace_info: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., ping: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., locate_primary: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., resolve: _Optional[_Union[ResolveRequest, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., list_sessions: _Optional[_Union[_sessions_pb2.ListSessionsRequest, _Mapping]] = ..., list_shard_sets: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., observe_shard_set: _Optional[_Union[_shards_pb2.ObserveShardSetRequest, _Mapping]] = ..., list_elections: _Optional[_Union[_elections_pb2.ListElectionsRequest, _Mapping]] = ..., acquire_ticket: _Optional[_Union[AcquireTicketRequest, _Mapping]] = ..., return_ticket: _Optional[int] = ..., report_exit: _Optional[_Union[_sessions_pb2.ReportExitRequest, _Mapping]] = ..., timeout_millis: _Optional[int] = ..., release_barrier: _Optional[int] = ..., release_ticket: _Optional[int] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "failure", "write", "range", "read_txn", "renew_sessions", "get_session", "leader", "get_shard_set", "watch", "watch_grants", "get_namespace_info", "ping", "route", "admin", "list_sessions", "list_shard_sets", "observe_shard_set", "list_elections", "acquire_ticket", "return_ticket", "address_change", "route_change", "upload_progress", "server_delay_millis", "queue_delay_millis")
+    __slots__ = ("id", "failure", "write", "range", "read_txn", "renew_sessions", "get_session", "leader", "get_shard_set", "watch", "watch_grants", "get_namespace_info", "ping", "route", "admin", "list_sessions", "list_shard_sets", "observe_shard_set", "list_elections", "acquire_ticket", "return_ticket", "report_exit", "address_change", "route_change", "upload_progress", "server_delay_millis", "queue_delay_millis")
     ID_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
@@ -177,6 +179,7 @@ class Response(_message.Message):
     LIST_ELECTIONS_FIELD_NUMBER: _ClassVar[int]
     ACQUIRE_TICKET_FIELD_NUMBER: _ClassVar[int]
     RETURN_TICKET_FIELD_NUMBER: _ClassVar[int]
+    REPORT_EXIT_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_CHANGE_FIELD_NUMBER: _ClassVar[int]
     ROUTE_CHANGE_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_PROGRESS_FIELD_NUMBER: _ClassVar[int]
@@ -203,20 +206,23 @@ class Response(_message.Message):
     list_elections: _elections_pb2.ListElectionsResponse
     acquire_ticket: int
     return_ticket: _failure_pb2.Empty
+    report_exit: _sessions_pb2.ReportExitResponse
     address_change: _failure_pb2.RouteMember
     route_change: _failure_pb2.Route
     upload_progress: _failure_pb2.Empty
     server_delay_millis: int
     queue_delay_millis: int
-    def __init__(self, id: _Optional[int] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., write: _Optional[_Union[_namespace_pb2.CommandResult, _Mapping]] = ..., range: _Optional[_Union[_keys_pb2.RangeResponse, _Mapping]] = ..., read_txn: _Optional[_Union[_keys_pb2.TxnResponse, _Mapping]] = ..., renew_sessions: _Optional[_Union[_sessions_pb2.RenewSessionsResponse, _Mapping]] = ..., get_session: _Optional[_Union[_sessions_pb2.SessionInfo, _Mapping]] = ..., leader: _Optional[_Union[_elections_pb2.LeaderInfo, _Mapping]] = ..., get_shard_set: _Optional[_Union[_shards_pb2.ShardSetInfo, _Mapping]] = ..., watch: _Optional[_Union[_watch_pb2.WatchResponse, _Mapping]] = ..., watch_grants: _Optional[_Union[_elections_pb2.GrantsUpdate, _Mapping]] = ..., get_namespace_info: _Optional[_Union[_lifecycle_pb2.NamespaceInfo, _Mapping]] = ..., ping: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., list_sessions: _Optional[_Union[_sessions_pb2.ListSessionsResponse, _Mapping]] = ..., list_shard_sets: _Optional[_Union[_shards_pb2.ListShardSetsResponse, _Mapping]] = ..., observe_shard_set: _Optional[_Union[_shards_pb2.ShardOwnersUpdate, _Mapping]] = ..., list_elections: _Optional[_Union[_elections_pb2.ListElectionsResponse, _Mapping]] = ..., acquire_ticket: _Optional[int] = ..., return_ticket: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., address_change: _Optional[_Union[_failure_pb2.RouteMember, _Mapping]] = ..., route_change: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., upload_progress: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., server_delay_millis: _Optional[int] = ..., queue_delay_millis: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., write: _Optional[_Union[_namespace_pb2.CommandResult, _Mapping]] = ..., range: _Optional[_Union[_keys_pb2.RangeResponse, _Mapping]] = ..., read_txn: _Optional[_Union[_keys_pb2.TxnResponse, _Mapping]] = ..., renew_sessions: _Optional[_Union[_sessions_pb2.RenewSessionsResponse, _Mapping]] = ..., get_session: _Optional[_Union[_sessions_pb2.SessionInfo, _Mapping]] = ..., leader: _Optional[_Union[_elections_pb2.LeaderInfo, _Mapping]] = ..., get_shard_set: _Optional[_Union[_shards_pb2.ShardSetInfo, _Mapping]] = ..., watch: _Optional[_Union[_watch_pb2.WatchResponse, _Mapping]] = ..., watch_grants: _Optional[_Union[_elections_pb2.GrantsUpdate, _Mapping]] = ..., get_namespace_info: _Optional[_Union[_lifecycle_pb2.NamespaceInfo, _Mapping]] = ..., ping: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., list_sessions: _Optional[_Union[_sessions_pb2.ListSessionsResponse, _Mapping]] = ..., list_shard_sets: _Optional[_Union[_shards_pb2.ListShardSetsResponse, _Mapping]] = ..., observe_shard_set: _Optional[_Union[_shards_pb2.ShardOwnersUpdate, _Mapping]] = ..., list_elections: _Optional[_Union[_elections_pb2.ListElectionsResponse, _Mapping]] = ..., acquire_ticket: _Optional[int] = ..., return_ticket: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., report_exit: _Optional[_Union[_sessions_pb2.ReportExitResponse, _Mapping]] = ..., address_change: _Optional[_Union[_failure_pb2.RouteMember, _Mapping]] = ..., route_change: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., upload_progress: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., server_delay_millis: _Optional[int] = ..., queue_delay_millis: _Optional[int] = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("namespace", "retired_group_id")
+    __slots__ = ("namespace", "retired_group_id", "known_group_id")
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     RETIRED_GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     namespace: str
     retired_group_id: int
-    def __init__(self, namespace: _Optional[str] = ..., retired_group_id: _Optional[int] = ...) -> None: ...
+    known_group_id: int
+    def __init__(self, namespace: _Optional[str] = ..., retired_group_id: _Optional[int] = ..., known_group_id: _Optional[int] = ...) -> None: ...
 
 class AcquireTicketRequest(_message.Message):
     __slots__ = ("request_id", "command", "lifetime_millis")
