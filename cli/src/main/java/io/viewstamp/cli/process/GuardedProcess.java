@@ -130,12 +130,12 @@ public final class GuardedProcess {
             guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.FPE);
             guarded.resumeScript();
             return guarded;
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             if (process != null) {
                 process.descendants().forEach(ProcessHandle::destroyForcibly);
                 process.destroyForcibly();
             }
-            throw new UncheckedIOException("cannot start " + command.getFirst(), e);
+            throw new IllegalStateException("cannot start " + command.getFirst() + ": " + e.getMessage(), e);
         }
     }
 

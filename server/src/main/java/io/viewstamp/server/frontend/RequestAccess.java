@@ -50,8 +50,9 @@ final class RequestAccess {
     /** {@code namespace} is the name that the cluster has published for the request's group id. */
     @Nullable
     Response checkGroupRequest(ClientRequest request, String namespace) {
-        // The secret authorizes a report. Failures and notices contain the group's name, so the client must know that.
+        // The secret authorizes a report. Failures and notices contain the group's name, so the client must know both.
         if (request.getBodyCase() == Request.BodyCase.REPORT_EXIT
+                && request.toMessage().getReportExit().getGroupId() == request.groupId()
                 && request.toMessage().getReportExit().getNamespace().equals(namespace)) {
             return null;
         }

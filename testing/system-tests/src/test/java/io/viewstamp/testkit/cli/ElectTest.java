@@ -293,12 +293,12 @@ class ElectTest {
         Path wrapper = Files.writeString(directory.resolve(program), """
                 #!/bin/sh
                 case "$*" in "bash --norc -c ulimit"* | "--norc -c ulimit"*) echo $$; kill -STOP $$ ;; esac
-                exec "$(PATH=$CALLER_PATH; command -v "${0##*/}")" "$@"
+                exec "$(PATH=${PATH#*:}; command -v "${0##*/}")" "$@"
                 """);
         assertThat(wrapper.toFile().setExecutable(true)).isTrue();
-        String path = System.getenv("PATH");
+        // The watchdog also starts through the wrapper, and gets no variable but PATH.
         Process elect = cli.startThroughLauncher(
-                Map.of("PATH", directory + ":" + path, "CALLER_PATH", path),
+                Map.of("PATH", directory + ":" + System.getenv("PATH")),
                 "elect stopped-in-" + program + " --ttl 60s -- sh -c 'exit 7'");
         long shellPid = Long.parseLong(CommandRunner.readLine(elect));
         try {
