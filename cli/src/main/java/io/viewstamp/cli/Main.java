@@ -1,6 +1,5 @@
 package io.viewstamp.cli;
 
-import io.viewstamp.cli.agent.AgentCommand;
 import io.viewstamp.cli.admin.BackupCommand;
 import io.viewstamp.cli.admin.BalancerCommands;
 import io.viewstamp.cli.admin.ConfirmRestartCommand;
@@ -11,6 +10,7 @@ import io.viewstamp.cli.admin.RestoreCommand;
 import io.viewstamp.cli.admin.SetAsideCommands;
 import io.viewstamp.cli.admin.StatusCommand;
 import io.viewstamp.cli.admin.TopCommand;
+import io.viewstamp.cli.agent.AgentCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Parsers;

@@ -1,18 +1,18 @@
 package io.viewstamp.client;
 
-import io.viewstamp.client.spi.SessionRegistrar;
-import io.viewstamp.client.agent.AgentRegistrar;
-import io.viewstamp.client.agent.AgentProtocol;
-import java.nio.file.Path;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.viewstamp.client.agent.AgentProtocol;
+import io.viewstamp.client.agent.AgentRegistrar;
 import io.viewstamp.client.core.call.ClientCore;
 import io.viewstamp.client.core.runtime.ClientSettings;
 import io.viewstamp.client.internal.DefaultClient;
 import io.viewstamp.client.netty.NettyEnvironment;
 import io.viewstamp.client.spi.ClientLoop;
+import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.security.ClientTls;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -190,7 +190,10 @@ public final class ClientBuilder {
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
             return new DefaultClient(
-                    new ClientCore(settings, loop, transport, randomSource), callbackExecutor, connectionListener, registrar);
+                    new ClientCore(settings, loop, transport, randomSource),
+                    callbackExecutor,
+                    connectionListener,
+                    registrar);
         }
         ClientTls channelTls = tls;
         NettyEnvironment netty = new NettyEnvironment(
@@ -199,7 +202,10 @@ public final class ClientBuilder {
                         ? channelInitializer
                         : channelInitializer.andThen((channel, address) -> channelTls.secureChannel(channel)));
         return new DefaultClient(
-                new ClientCore(settings, netty, netty, randomSource), callbackExecutor, connectionListener, findRegistrar());
+                new ClientCore(settings, netty, netty, randomSource),
+                callbackExecutor,
+                connectionListener,
+                findRegistrar());
     }
 
     private @Nullable SessionRegistrar findRegistrar() {

@@ -60,7 +60,11 @@ final class ExitReporter {
                 CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
                         .execute(() -> sendReport(pid, report, exitNanos));
             } else {
-                LOG.warn("Cannot end {}, whose process {} has exited: {}", describeSession(report), pid, error.getMessage());
+                LOG.warn(
+                        "Cannot end {}, whose process {} has exited: {}",
+                        describeSession(report),
+                        pid,
+                        error.getMessage());
             }
         });
     }
@@ -80,7 +84,8 @@ final class ExitReporter {
     }
 
     private void addProbe(ReportExitRequest report, Map<ReportExitRequest, AtomicBoolean> previousProbes) {
-        ReportExitRequest probe = report.toBuilder().clearSession().clearSecret().build();
+        ReportExitRequest probe =
+                report.toBuilder().clearSession().clearSecret().build();
         if (probes.containsKey(probe) || probes.size() >= MAX_PROBED_GROUP_COUNT) {
             return;
         }

@@ -29,11 +29,13 @@ final class PeerVerifier {
                 ? peerPid == clientPid
                 : isProcessInNamespace(Integer.toString(peerPid), clientNamespace, clientPid);
         if (!isSameProcess) {
-            throw new IOException("the socket's peer is not the process with pid " + clientPid + ", as through a proxy");
+            throw new IOException(
+                    "the socket's peer is not the process with pid " + clientPid + ", as through a proxy");
         }
     }
 
-    private static boolean isProcessInNamespace(String peerPid, String clientNamespace, long clientPid) throws IOException {
+    private static boolean isProcessInNamespace(String peerPid, String clientNamespace, long clientPid)
+            throws IOException {
         if (listNestedPids("self").size() != 1) {
             throw new IOException("the agent's /proc belongs to another pid namespace");
         }

@@ -50,7 +50,8 @@ record SocketFiles(Path path, int listener, int tokenPipe) {
     private static boolean checkFileType(Path file, int expectedType, String typeName) throws IOException {
         boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
         if (exists
-                && ((int) Files.getAttribute(file, "unix:mode", LinkOption.NOFOLLOW_LINKS) & FILE_TYPE_MASK) != expectedType) {
+                && ((int) Files.getAttribute(file, "unix:mode", LinkOption.NOFOLLOW_LINKS) & FILE_TYPE_MASK)
+                        != expectedType) {
             throw new IOException(file + " exists and is not a " + typeName);
         }
         return exists;

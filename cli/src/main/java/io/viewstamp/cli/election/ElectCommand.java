@@ -1,13 +1,13 @@
 package io.viewstamp.cli.election;
 
-import io.viewstamp.client.ClientBuilder;
-import io.viewstamp.cli.process.TreeToken;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.Durations;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.GuardedProcess;
 import io.viewstamp.cli.process.Signal;
+import io.viewstamp.cli.process.TreeToken;
+import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.SessionEndedException;
 import io.viewstamp.client.ViewstampClient;

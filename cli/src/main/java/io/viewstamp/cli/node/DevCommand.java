@@ -29,8 +29,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "dev",
         header = "Run a local cluster in the foreground, for development.",
-        description = "All nodes and an agent run in this process. The nodes listen on 127.0.0.1. The first run initializes the cluster and"
-                + " creates the namespace \"default\"; later runs continue with its data.")
+        description =
+                "All nodes and an agent run in this process. The nodes listen on 127.0.0.1. The first run initializes the cluster and"
+                        + " creates the namespace \"default\"; later runs continue with its data.")
 public final class DevCommand extends BaseCommand {
     private static final int DEFAULT_NODE_COUNT = 3;
     private static final int MAX_NODE_COUNT = 100;
@@ -121,7 +122,12 @@ public final class DevCommand extends BaseCommand {
     private @Nullable Path startAgent(List<String> endpoints) {
         Path socket = dataDirectory.resolve("agent.sock").toAbsolutePath().normalize();
         try {
-            Agent.start(socket, ViewstampClient.builder().endpoints(endpoints).directExecutor().build());
+            Agent.start(
+                    socket,
+                    ViewstampClient.builder()
+                            .endpoints(endpoints)
+                            .directExecutor()
+                            .build());
             return socket;
         } catch (CommandException e) {
             getTerminal().printDiagnostic("running without an agent: " + e.getMessage());
@@ -179,7 +185,8 @@ public final class DevCommand extends BaseCommand {
         }
     }
 
-    private void printInstructions(List<String> endpoints, HostAndPort httpAddress, HostAndPort etcdAddress, @Nullable Path agentSocket) {
+    private void printInstructions(
+            List<String> endpoints, HostAndPort httpAddress, HostAndPort etcdAddress, @Nullable Path agentSocket) {
         Terminal terminal = getTerminal();
         terminal.printLine("Viewstamp is ready on " + String.join(",", endpoints) + ", with its data in "
                 + dataDirectory + ". Ctrl-C stops it.");
@@ -189,7 +196,8 @@ public final class DevCommand extends BaseCommand {
             terminal.printLine("  export VIEWSTAMP_ENDPOINTS=" + String.join(",", endpoints));
         }
         if (agentSocket != null) {
-            terminal.printLine("  export VIEWSTAMP_AGENT='" + agentSocket.toString().replace("'", "'\\''") + "'");
+            terminal.printLine(
+                    "  export VIEWSTAMP_AGENT='" + agentSocket.toString().replace("'", "'\\''") + "'");
         }
         terminal.printLine("  viewstamp put greeting hello");
         terminal.printLine("  viewstamp get greeting");

@@ -47,7 +47,9 @@ final class Reaper {
     private Reaper() {}
 
     /** The command gets this JVM's environment with the caller's locale, and {@code addedEnvironment}. */
-    static ProcessBuilder createBuilder(List<String> command, Map<String, String> addedEnvironment, Map<String, String> tokenVariables) throws IOException {
+    static ProcessBuilder createBuilder(
+            List<String> command, Map<String, String> addedEnvironment, Map<String, String> tokenVariables)
+            throws IOException {
         Path directoryLink = Path.of("/proc/" + ProcessHandle.current().pid() + "/cwd");
         // A JVM cannot start in a directory that was deleted. One that the user cannot enter can only be inherited.
         boolean inheritsDirectory =

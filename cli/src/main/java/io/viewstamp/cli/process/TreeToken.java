@@ -25,7 +25,8 @@ public final class TreeToken {
     private final Map<String, String> variables;
     private final @Nullable Process placeholder;
 
-    private TreeToken(@Nullable SessionRegistrar registrar, Map<String, String> variables, @Nullable Process placeholder) {
+    private TreeToken(
+            @Nullable SessionRegistrar registrar, Map<String, String> variables, @Nullable Process placeholder) {
         this.registrar = registrar;
         this.variables = variables;
         this.placeholder = placeholder;
@@ -46,7 +47,8 @@ public final class TreeToken {
                 AgentProtocol.getTokenPipe(socket).toString());
         try {
             String script = Scripts.readScript("token.sh") + Scripts.readScript("placeholder.sh");
-            ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "--norc", "-c", script, "viewstamp-placeholder")
+            ProcessBuilder builder = new ProcessBuilder(
+                            "setsid", "bash", "--norc", "-c", script, "viewstamp-placeholder")
                     .redirectOutput(Redirect.DISCARD)
                     .redirectError(Redirect.DISCARD);
             // A variable such as TMOUT would make the script write the token while this JVM runs.

@@ -1,12 +1,10 @@
 package io.viewstamp.cli.shards;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Future;
-import io.viewstamp.cli.process.TreeToken;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
+import io.viewstamp.cli.process.TreeToken;
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
@@ -26,10 +24,12 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -78,7 +78,10 @@ final class JoinOptions {
                 "--release-timeout", releaseTimeout, 1, Limits.MAX_SHARD_TIMEOUT_MILLIS - KILL_DURATION.toMillis());
         if (heartbeatTimeout != null) {
             Durations.checkRange(
-                    "--heartbeat-timeout", heartbeatTimeout, Heartbeats.MIN_TIMEOUT_MILLIS, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+                    "--heartbeat-timeout",
+                    heartbeatTimeout,
+                    Heartbeats.MIN_TIMEOUT_MILLIS,
+                    Limits.MAX_SHARD_TIMEOUT_MILLIS);
         }
         if (workerName.isEmpty()) {
             throw CommandException.ofUsage("--worker is empty");

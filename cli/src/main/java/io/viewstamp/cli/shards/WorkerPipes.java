@@ -38,7 +38,11 @@ final class WorkerPipes {
     private final CompletableFuture<Boolean> outputCopied = new CompletableFuture<>();
 
     /** Offers each line with a JSON object to {@code eventHandler}, and copies all that it does not accept to {@code otherOutput}. */
-    WorkerPipes(OutputStream workerInput, InputStream workerOutput, PrintStream otherOutput, Predicate<JsonNode> eventHandler) {
+    WorkerPipes(
+            OutputStream workerInput,
+            InputStream workerOutput,
+            PrintStream otherOutput,
+            Predicate<JsonNode> eventHandler) {
         input = new PrintStream(workerInput, true, StandardCharsets.UTF_8);
         Thread.ofPlatform()
                 .name("viewstamp-worker-output")

@@ -1,12 +1,11 @@
 package io.viewstamp.cli.shards;
 
-import java.util.Objects;
-import io.viewstamp.cli.process.TreeToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.GuardedProcess;
 import io.viewstamp.cli.process.Signal;
+import io.viewstamp.cli.process.TreeToken;
 import io.viewstamp.client.Session;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;

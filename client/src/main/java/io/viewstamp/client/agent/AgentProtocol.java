@@ -65,8 +65,10 @@ public final class AgentProtocol {
             throw new IllegalArgumentException("NAMESPACE is not a valid name");
         }
         String secret = words.get(5);
-        if (secret.length() != 2 * SessionSecrets.SECRET_BYTES || !secret.chars().allMatch(HexFormat::isHexDigit)) {
-            throw new IllegalArgumentException("SECRET must have " + 2 * SessionSecrets.SECRET_BYTES + " hexadecimal digits");
+        if (secret.length() != 2 * SessionSecrets.SECRET_BYTES
+                || !secret.chars().allMatch(HexFormat::isHexDigit)) {
+            throw new IllegalArgumentException(
+                    "SECRET must have " + 2 * SessionSecrets.SECRET_BYTES + " hexadecimal digits");
         }
         return ReportExitRequest.newBuilder()
                 .setNamespace(words.get(1))

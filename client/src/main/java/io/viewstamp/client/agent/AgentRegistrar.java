@@ -182,7 +182,9 @@ public final class AgentRegistrar implements SessionRegistrar {
             loggedProblem = "";
             LOG.info("The agent at {} is in use again", socket);
         }
-        return refusal == null ? null : "refused this process: " + refusal.substring(AgentProtocol.REFUSED_PREFIX.length());
+        return refusal == null
+                ? null
+                : "refused this process: " + refusal.substring(AgentProtocol.REFUSED_PREFIX.length());
     }
 
     private static ByteBuffer encodeLine(String line) {
@@ -192,7 +194,10 @@ public final class AgentRegistrar implements SessionRegistrar {
     private void logProblem(String problem) {
         if (!problem.equals(loggedProblem)) {
             loggedProblem = problem;
-            LOG.warn("Cannot use the agent at {}, so a crash leaves this process's grants until their TTL: {}", socket, problem);
+            LOG.warn(
+                    "Cannot use the agent at {}, so a crash leaves this process's grants until their TTL: {}",
+                    socket,
+                    problem);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.viewstamp.client.internal;
 
-import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.ConnectionListener;
@@ -22,6 +21,7 @@ import io.viewstamp.client.internal.session.SessionKeeper;
 import io.viewstamp.client.internal.worker.ShardMemberships;
 import io.viewstamp.client.internal.worker.ShardRegistry;
 import io.viewstamp.client.spi.ClientLoop;
+import io.viewstamp.client.spi.SessionRegistrar;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,7 +41,11 @@ public final class DefaultClient implements ViewstampClient {
     private final NamespaceHandles namespaces = new NamespaceHandles();
     private final Signal closed = new Signal();
 
-    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener, @Nullable SessionRegistrar registrar) {
+    public DefaultClient(
+            ClientCore core,
+            @Nullable Executor callbackExecutor,
+            @Nullable ConnectionListener listener,
+            @Nullable SessionRegistrar registrar) {
         this.registrar = registrar;
         this.context = new ClientContext(core, callbackExecutor);
         this.shardRegistry = new ShardRegistry(context);
@@ -72,7 +76,8 @@ public final class DefaultClient implements ViewstampClient {
             NamespaceChannel channel = new NamespaceChannel(context.getCore(), key);
             return new DefaultNamespace(
                     new DefaultRawNamespace(context, channel, timeoutNanos),
-                    new SessionKeeper(context, channel, registrar, session -> new ShardMemberships(session, shardRegistry)));
+                    new SessionKeeper(
+                            context, channel, registrar, session -> new ShardMemberships(session, shardRegistry)));
         });
     }
 

@@ -1,7 +1,5 @@
 package io.viewstamp.server.frontend;
 
-import io.viewstamp.server.api.ControlPlane;
-import java.util.function.LongFunction;
 import static io.viewstamp.security.Principal.ALL_NAMESPACES;
 
 import io.viewstamp.protocol.AdminRequest;
@@ -16,11 +14,13 @@ import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
 import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.transport.RemoteText;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.commands.CommandHandlers;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The right that each request needs, applied to one client. A check returns the refusal, or null. */
@@ -89,7 +89,9 @@ final class RequestAccess {
         if (request.hasResolve()) {
             String namespace = request.getResolve().getNamespace();
             long knownGroupId = request.getResolve().getKnownGroupId();
-            Route known = knownGroupId == 0 || ControlPlane.isCatalogGroup(knownGroupId) ? null : findRoute.apply(knownGroupId);
+            Route known = knownGroupId == 0 || ControlPlane.isCatalogGroup(knownGroupId)
+                    ? null
+                    : findRoute.apply(knownGroupId);
             return known != null && known.getNamespace().equals(namespace)
                     ? null
                     : checkRight(request, namespace, Right.READ);

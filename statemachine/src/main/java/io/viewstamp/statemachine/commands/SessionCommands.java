@@ -1,14 +1,14 @@
 package io.viewstamp.statemachine.commands;
 
-import io.viewstamp.protocol.OpenSessionRequest;
-import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.protocol.SessionSecrets;
-import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
+import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.keys.DeletionGuard;

@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.serving;
 
-import io.viewstamp.protocol.SessionSecrets;
 import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import static io.viewstamp.statemachine.RequestChecks.checkSize;
 import static io.viewstamp.statemachine.RequestChecks.newInvalidArgument;
@@ -16,6 +15,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.RequestException;

@@ -1,13 +1,13 @@
 package io.viewstamp.statemachine.serving;
 
-import io.viewstamp.protocol.ReportExitResponse;
-import io.viewstamp.protocol.ReportExitRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RenewSessionsResponse;
+import io.viewstamp.protocol.ReportExitRequest;
+import io.viewstamp.protocol.ReportExitResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;

@@ -212,7 +212,8 @@ public final class SessionTable {
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {
-            Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis(), state.getSecretHash());
+            Session session =
+                    new Session(state.getId(), state.getGeneration(), state.getTtlMillis(), state.getSecretHash());
             session.idleSinceMillis = state.getIdleSinceMillis();
             session.reacquisitionRevision = state.getReacquisitionRevision();
             session.confirmationNumber = state.getConfirmationNumber();

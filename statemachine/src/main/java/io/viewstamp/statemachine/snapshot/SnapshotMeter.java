@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.snapshot;
 
-import io.viewstamp.statemachine.format.SessionState;
 import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.elections.ElectionBudget;
@@ -8,6 +7,7 @@ import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import io.viewstamp.statemachine.format.ManagedSetState;
 import io.viewstamp.statemachine.format.RecentKeyNumbersState;
+import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import io.viewstamp.statemachine.format.WorkerState;
@@ -38,8 +38,11 @@ public final class SnapshotMeter {
     void addHeaderElement(int fieldNumber, ByteString element) throws IOException {
         switch (fieldNumber) {
             case SnapshotHeader.SESSIONS_FIELD_NUMBER -> {
-                boolean hasSecretHash = !SessionState.parseFrom(element).getSecretHash().isEmpty();
-                addBytes(HeapSizes.SESSION_BYTES + (hasSecretHash ? HeapSizes.SECRET_HASH_BYTES : 0L), HeapDiscount.SESSION_BYTES);
+                boolean hasSecretHash =
+                        !SessionState.parseFrom(element).getSecretHash().isEmpty();
+                addBytes(
+                        HeapSizes.SESSION_BYTES + (hasSecretHash ? HeapSizes.SECRET_HASH_BYTES : 0L),
+                        HeapDiscount.SESSION_BYTES);
             }
             case SnapshotHeader.CLIENTS_FIELD_NUMBER ->
                 addBytes((long) HeapSizes.CLIENT_BYTES + element.size(), HeapDiscount.CLIENT_BYTES);

@@ -25,7 +25,12 @@ final class ResolveCall extends AnyNodeCall {
     private int denialCount;
 
     ResolveCall(
-            AnyNodeCalls calls, String namespace, long retiredGroupId, long knownGroupId, boolean connectedFirst, Completion completion) {
+            AnyNodeCalls calls,
+            String namespace,
+            long retiredGroupId,
+            long knownGroupId,
+            boolean connectedFirst,
+            Completion completion) {
         super(calls, calls.runtime.getNowNanos() + TIMEOUT_NANOS, connectedFirst, completion);
         this.namespace = namespace;
         this.retiredGroupId = retiredGroupId;
@@ -35,7 +40,10 @@ final class ResolveCall extends AnyNodeCall {
     @Override
     Request.Builder createRequest(long nowNanos) {
         return Request.newBuilder()
-                .setResolve(ResolveRequest.newBuilder().setNamespace(namespace).setRetiredGroupId(retiredGroupId).setKnownGroupId(knownGroupId));
+                .setResolve(ResolveRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .setRetiredGroupId(retiredGroupId)
+                        .setKnownGroupId(knownGroupId));
     }
 
     @Override

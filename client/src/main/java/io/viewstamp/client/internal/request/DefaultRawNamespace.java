@@ -101,7 +101,8 @@ public final class DefaultRawNamespace implements RawNamespace {
                     ACQUIRE_TICKET,
                     RETURN_TICKET -> read(request.toBuilder(), request, response -> response);
             case REPORT_EXIT -> {
-                context.runOnLoop(() -> channel.setKnownGroupId(request.getReportExit().getGroupId()));
+                context.runOnLoop(
+                        () -> channel.setKnownGroupId(request.getReportExit().getGroupId()));
                 yield read(request.toBuilder(), request, response -> response);
             }
             default -> rejectCall("request body " + request.getBodyCase() + " is not a read");

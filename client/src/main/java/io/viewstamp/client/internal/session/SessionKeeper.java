@@ -1,11 +1,6 @@
 package io.viewstamp.client.internal.session;
 
-import org.jspecify.annotations.Nullable;
-import io.viewstamp.protocol.SessionSecrets;
-import io.viewstamp.protocol.ReportExitRequest;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.core.call.Call;
@@ -17,18 +12,23 @@ import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.internal.concurrent.ClientFuture;
 import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.internal.request.DefaultRawNamespace;
+import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.RenewSessionsResponse;
+import io.viewstamp.protocol.ReportExitRequest;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.protocol.ShardLoadReport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews the sessions of one namespace, in batches and with one timer. A session is due after a third of its TTL;
@@ -57,7 +57,10 @@ public final class SessionKeeper {
     }
 
     public SessionKeeper(
-            ClientContext context, NamespaceChannel channel, @Nullable SessionRegistrar registrar, Function<DefaultSession, SessionShards> shardsFactory) {
+            ClientContext context,
+            NamespaceChannel channel,
+            @Nullable SessionRegistrar registrar,
+            Function<DefaultSession, SessionShards> shardsFactory) {
         this.registrar = registrar;
         this.shardsFactory = shardsFactory;
         this.context = context;
@@ -85,7 +88,8 @@ public final class SessionKeeper {
         ByteString secret = registrar == null ? ByteString.EMPTY : registrar.createSecret();
         ByteString secretHash = secret.isEmpty() ? secret : ByteString.copyFrom(SessionSecrets.computeHash(secret));
         Command command = Command.newBuilder()
-                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis).setSecretHash(secretHash))
+                .setOpenSession(
+                        OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis).setSecretHash(secretHash))
                 .build();
         Completion completion = Completion.of(
                 response -> {
