@@ -42,6 +42,9 @@ public interface ReplicaController {
     /** Asks the local primary to hand its role to the member {@code node}. */
     void transferPrimary(long groupId, String node);
 
-    /** Passes a current report of every local replica to {@code callback}, later. */
-    void collectReports(Consumer<List<LocalReplica>> callback);
+    /** The ids of the replicas that no longer exist, and then current reports. */
+    record Changes(List<Long> removedGroupIds, List<LocalReplica> replicas) {}
+
+    /** Passes the replicas that may have changed since the previous call to {@code callback}, later. */
+    void collectChanges(Consumer<Changes> callback);
 }

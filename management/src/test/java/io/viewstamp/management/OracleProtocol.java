@@ -77,6 +77,7 @@ final class OracleProtocol {
     }
 
     ReplicaController createController(TestNode node) {
+
         return new ReplicaController() {
             @Override
             public void startReplica(GroupDescriptor descriptor, StartMode mode) {
@@ -149,11 +150,16 @@ final class OracleProtocol {
             }
 
             @Override
-            public void collectReports(Consumer<List<LocalReplica>> callback) {
+            public void collectChanges(Consumer<Changes> callback) {
+                List<Long> removedGroupIds = node.collectedReports.keySet().stream()
+                        .filter(groupId -> !node.replicas.containsKey(groupId))
+                        .toList();
+                removedGroupIds.forEach(node.collectedReports::remove);
                 List<LocalReplica> reports = node.replicas.values().stream()
                         .map(OracleProtocol.this::addRequestCount)
+                        .filter(report -> !report.equals(node.collectedReports.put(report.groupId(), report)))
                         .toList();
-                node.schedule(100_000, () -> callback.accept(reports));
+                node.schedule(100_000, () -> callback.accept(new Changes(removedGroupIds, reports)));
             }
         };
     }
@@ -287,6 +293,8 @@ final class OracleProtocol {
                 0,
                 TestNode.CURRENT_LEVEL);
         if (!replica.equals(node.replicas.put(replica.groupId(), replica))) {
+            // The next collection reports a request count or a removal only as a change from this report.
+            node.collectedReports.put(replica.groupId(), replica);
             node.schedule(0, () -> node.manager.onReplicaChanged(replica));
         }
     }

@@ -23,6 +23,7 @@ final class TestNode implements ManagerHost {
     final String zone;
     final Map<String, byte[]> records = new TreeMap<>();
     final Map<Long, LocalReplica> replicas = new TreeMap<>();
+    final Map<Long, LocalReplica> collectedReports = new TreeMap<>();
     final Set<String> contactedAddresses = new HashSet<>();
     String address;
     long diskId;

@@ -16,6 +16,10 @@ final class AppendWindow {
         return uncommittedBytes < limitBytes;
     }
 
+    boolean isAtMaximum() {
+        return limitBytes == MAX_BYTES;
+    }
+
     /** Returns true if the window needs a read round to measure the delay. */
     boolean needsReadRound(long uncommittedBytes) {
         return uncommittedBytes >= MIN_BYTES;

@@ -193,6 +193,16 @@ final class Backup implements Role {
         suspicions.update(isSuspecting());
     }
 
+    @Override
+    public boolean isIdle() {
+        return transfer == null
+                && (readRounds == null || readRounds.isIdle())
+                && pingStartMillis == NONE
+                && !isExpectingPrimary()
+                && !isSuspecting()
+                && suspicions.isEmpty();
+    }
+
     /** Returns true while the log has uncommitted entries, or lacks the first entry of the epoch. */
     private boolean isExpectingPrimary() {
         return state.getOpNumber() > state.getCommitNumber()

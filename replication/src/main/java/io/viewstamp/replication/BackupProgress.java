@@ -188,12 +188,19 @@ final class BackupProgress {
         }
     }
 
+    /** Returns true if the backup has answered every message, and has the whole log and the commit number. */
+    boolean hasAcknowledgedAll() {
+        return joined
+                && durableOpNumber == state.getOpNumber()
+                && commitNumber == state.getCommitNumber()
+                && waitingSinceMillis == NOT_WAITING;
+    }
+
     /** Probes a backup that has not acknowledged everything. Once all have, the group is idle and sends nothing. */
     void retransmit() {
-        boolean acknowledged =
-                joined && durableOpNumber == state.getOpNumber() && commitNumber == state.getCommitNumber();
+
         boolean needed = context.host.isReachable(node) || state.getCommitNumber() < state.getOpNumber();
-        if (acknowledged && waitingSinceMillis == NOT_WAITING) {
+        if (hasAcknowledgedAll()) {
             retryTimer.reset();
         } else if (needed && retryTimer.pollExpired()) {
             sendProbe();

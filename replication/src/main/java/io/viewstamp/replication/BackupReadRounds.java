@@ -89,4 +89,8 @@ final class BackupReadRounds {
         }
         return overdue;
     }
+
+    boolean isIdle() {
+        return completedRound == startedRound;
+    }
 }

@@ -38,6 +38,10 @@ final class MemberHealth {
         return pollMillis != null && clock.getMillisSince(pollMillis) < Timeouts.RECOVERING_HINT_MILLIS;
     }
 
+    boolean hasRecoveringMember() {
+        return !lastPollMillis.isEmpty() && lastPollMillis.keySet().stream().anyMatch(this::isRecovering);
+    }
+
     /**
      * Returns the view that replaces the current one. Only the first attempt after a normal view skips impaired members,
      * because one of them may be the only member that reaches a quorum.

@@ -75,6 +75,10 @@ final class NoteRounds {
         }
     }
 
+    boolean isIdle() {
+        return unsentRounds.isEmpty() && sentRounds.isEmpty();
+    }
+
     private void sendRound(Round round) {
         var request = new RecordNotes(round.number, round.notes);
         for (BackupProgress backup : backups) {

@@ -253,6 +253,28 @@ final class Primary implements Role {
         }
     }
 
+    /** A backup that is unreachable and lacks committed entries needs no tick, as long as the others form a quorum. */
+    @Override
+    public boolean isIdle() {
+        int acknowledgedCount = 1;
+        for (BackupProgress backup : backups) {
+            if (backup.hasAcknowledgedAll()) {
+                acknowledgedCount++;
+            } else if (context.host.isReachable(backup.node)) {
+                return false;
+            }
+        }
+        return serving
+                && state.getCommitNumber() == state.getOpNumber()
+                && acknowledgedCount >= context.getQuorumSize()
+                && context.isQuorumReachable()
+                && readRounds.isIdle()
+                && noteRounds.isIdle()
+                && appendWindow.isAtMaximum()
+                && summaryCollection == null
+                && reconfiguration == null;
+    }
+
     @Override
     public void onPeerConnected(String node) {
         BackupProgress backup = findBackup(node);

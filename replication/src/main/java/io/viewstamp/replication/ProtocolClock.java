@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Advances with ticks, and only briefly across a pause, so that a resumed replica listens before it times out. */
 final class ProtocolClock {
+    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private long lastNanoTime;
@@ -13,8 +14,9 @@ final class ProtocolClock {
         lastNanoTime = nanoTime;
     }
 
-    void advance(long nanoTime) {
-        elapsedNanos += Math.clamp(nanoTime - lastNanoTime, 0, MAX_STEP_NANOS);
+    /** @param wasIdle the host may have skipped ticks, so the timers that have started since then get one tick interval */
+    void advance(long nanoTime, boolean wasIdle) {
+        elapsedNanos += Math.clamp(nanoTime - lastNanoTime, 0, wasIdle ? TICK_INTERVAL_NANOS : MAX_STEP_NANOS);
         lastNanoTime = nanoTime;
     }
 

@@ -28,6 +28,10 @@ final class ReadBarriers {
         }
     }
 
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
     /** Also called when a role has become able to run rounds, as those of its predecessor are lost. */
     void requestRound() {
         if (!waiters.isEmpty()) {

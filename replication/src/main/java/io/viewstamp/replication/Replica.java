@@ -16,8 +16,11 @@ public interface Replica {
     /** Every {@link ReplicaStorage} write up to and including {@code writeSequence} is durable. */
     void onDurable(long writeSequence);
 
-    /** Runs timers; called about every 20 ms. */
+    /** Runs timers. Called within about 20 ms of any other call, and then about every 20 ms until {@link #isIdle}. */
     void tick();
+
+    /** Returns true if no timer runs, so that ticks have no effect before the next call of another method. Valid after a tick. */
+    boolean isIdle();
 
     /** Writes and sends what has been batched since {@link ReplicaHost#requestFlush}. */
     void flush();

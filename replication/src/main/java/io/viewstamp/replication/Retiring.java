@@ -49,6 +49,11 @@ final class Retiring implements Role {
     }
 
     @Override
+    public boolean isIdle() {
+        return !hasState();
+    }
+
+    @Override
     public void onIncarnationChanged(String member) {
         startedMembers.remove(member);
     }

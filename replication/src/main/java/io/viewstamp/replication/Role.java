@@ -24,6 +24,11 @@ sealed interface Role permits Primary, Backup, ViewChange, Recovering, Resuming,
     /** Called on each tick, and when the reachability of a node has changed. */
     void tick();
 
+    /** Returns true if {@link #tick} has no effect until the next message, write or change of reachability. */
+    default boolean isIdle() {
+        return false;
+    }
+
     default void flush() {}
 
     /** Returns true if the role will call {@link ReadBarriers#completeRound}, unless it ends first. */

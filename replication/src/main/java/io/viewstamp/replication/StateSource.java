@@ -148,6 +148,10 @@ final class StateSource {
         });
     }
 
+    boolean hasPins() {
+        return !pins.isEmpty();
+    }
+
     /** Returns the op-number after which transfers still need the log. */
     long getPinnedOpNumber() {
         return pins.values().stream().mapToLong(Pin::opNumber).min().orElse(Long.MAX_VALUE);

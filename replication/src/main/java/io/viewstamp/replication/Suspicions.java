@@ -25,6 +25,10 @@ final class Suspicions {
         byMember.put(member, new Suspicion(context.clock.getMillis(), message.commitNumber()));
     }
 
+    boolean isEmpty() {
+        return byMember.isEmpty();
+    }
+
     /** Announces or withdraws this replica's own suspicion, and starts a view change on a quorum. */
     void update(boolean suspecting) {
         Suspicion own = byMember.get(context.self);

@@ -17,6 +17,9 @@ public final class ViewstampedReplica implements Replica {
     private final StateSource stateSource;
     private final MessageDispatcher dispatcher;
     private long checkpointMillis;
+    /** The result of {@link #isIdle} after the last tick. */
+    private boolean wasIdle;
+
     private long notifiedEpoch;
     private long notifiedView;
     private boolean notifiedEpochStart;
@@ -180,6 +183,19 @@ public final class ViewstampedReplica implements Replica {
         state.packCommittedEntries();
         trimLog();
         finishStep();
+        wasIdle = isIdle();
+    }
+
+    @Override
+    public boolean isIdle() {
+        return transitions.getRole().isIdle()
+                && state.isMetadataDurable()
+                && context.download == null
+                && context.readBarriers.isEmpty()
+                && !context.health.hasRecoveringMember()
+                && metadata.declaredLost.isEmpty()
+                && !stateSource.hasPins()
+                && state.log.getBaseOpNumber() == state.getCheckpointOpNumber();
     }
 
     private boolean isServing() {
@@ -188,9 +204,9 @@ public final class ViewstampedReplica implements Replica {
 
     private void advanceClocks() {
         long nanoTime = host.getNanoTime();
-        context.readClock.advance(nanoTime);
+        context.readClock.advance(nanoTime, wasIdle);
         if (state.isMetadataDurable() || isServing()) {
-            context.clock.advance(nanoTime);
+            context.clock.advance(nanoTime, wasIdle);
         } else {
             context.clock.skipTo(nanoTime);
         }

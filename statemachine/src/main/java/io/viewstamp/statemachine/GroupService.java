@@ -116,8 +116,17 @@ public interface GroupService {
     /** Resumes the streams that paused while {@link Caller#isWritable} was false. */
     void onCallerWritable(Caller caller);
 
-    /** Runs timers; called about every 20 ms. */
+    /**
+     * Runs timers. Called within about 20 ms of a request, an entry or a task, and otherwise when {@link
+     * #getTickDelayMillis} has elapsed.
+     */
     void tick();
+
+    /**
+     * Returns how long ticks have no effect unless another method is called: at most 0 if the next tick is needed, and
+     * {@link Long#MAX_VALUE} if no timer runs. Valid after a tick.
+     */
+    long getTickDelayMillis();
 
     /** Captures the state, in time independent of the number of keys. Call it through {@link #runAfterApplied}. */
     Snapshot takeSnapshot();

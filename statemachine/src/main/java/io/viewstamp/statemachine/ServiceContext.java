@@ -147,4 +147,12 @@ public interface ServiceContext {
     default long getOutageNanos() {
         return 0;
     }
+
+    /**
+     * Returns a clock that follows {@link #getNanoTime}, but counts at most 200 ms of each pause of the event loop. A
+     * context that never skips a tick may return a constant.
+     */
+    default long getRunningNanos() {
+        return 0;
+    }
 }

@@ -87,7 +87,7 @@ public final class GossipManager implements Manager {
         disks = new NodeDisks(settings, host, store);
         prober = new Prober(host, messenger, store, membership, intents, disks, settings.seeds());
         disseminator = new Disseminator(host, messenger, store, membership, this::onExchangeCompleted);
-        supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory);
+        supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory, intents);
         conditions = new NodeConditions(settings.name(), host, supervisor::isAnyLoading);
         detector = new FailureDetector(settings, host, messenger, conditions, this::onVerdictChanged);
         cluster = new ClusterView(settings, membership, directory, intents, detector, conditions);
@@ -455,6 +455,7 @@ public final class GossipManager implements Manager {
             case GROUP -> onDescriptorChanged(entry.getGroup());
             case HINT -> {
                 directory.applyEntry(entry.getHint());
+                supervisor.reconcileSoon(entry.getHint().getGroupId());
                 GroupDescriptor group = directory.findDescriptor(entry.getHint().getGroupId());
                 if (group != null && !group.deleted()) {
                     host.onGroupChanged(group);
@@ -465,6 +466,7 @@ public final class GossipManager implements Manager {
                 long previousReplacedId =
                         intents.getReplacedGroupId(entry.getTarget().getGroupId());
                 intents.applyEntry(entry.getTarget());
+                supervisor.reconcileSoon(entry.getTarget().getGroupId());
                 GroupDescriptor latest =
                         directory.findDescriptor(entry.getTarget().getDeletedNamespace());
                 if (latest != null && !latest.isCatalog()) {

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Periodically collects the replicas' reports and runs the moves, or hands over the primaries before an exit. */
+/** Periodically collects the reports that have changed and runs the moves, or hands over the primaries before an exit. */
 final class PlacementLoop {
     private static final long IDLE_INTERVAL_NANOS = SECONDS.toNanos(1);
     private static final long ACTIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -64,8 +64,8 @@ final class PlacementLoop {
     private void runIteration() {
         collecting = false;
         onReportsRefreshed.run();
-        Map<Long, LedGroup> groups = supervisor.getLedGroups();
         if (handingOver) {
+            Map<Long, LedGroup> groups = supervisor.getLedGroups().getGroupsById();
             handedOverGroupIds.addAll(groups.keySet());
             // The view changes need this node's answers, so it waits for them to end. It also waits for a transfer
             // that is not possible yet, because a backup is catching up or gossip has not arrived.
@@ -76,7 +76,7 @@ final class PlacementLoop {
             }
             scheduleIteration(handoverCallbacks.isEmpty() ? ACTIVE_INTERVAL_NANOS : HANDOVER_INTERVAL_NANOS);
         } else {
-            coordinator.runMoves(groups);
+            coordinator.runMoves(supervisor.getLedGroups());
             scheduleIteration(coordinator.isActive() ? ACTIVE_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
         }
     }

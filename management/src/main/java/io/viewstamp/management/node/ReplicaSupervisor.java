@@ -7,27 +7,45 @@ import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.StartMode;
 import io.viewstamp.management.gossip.GroupDirectory;
+import io.viewstamp.management.gossip.Intents;
 import io.viewstamp.management.placement.LedGroup;
-import java.util.LinkedHashMap;
+import io.viewstamp.management.placement.LedGroups;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the local replicas and the descriptors in agreement; whichever knows the later epoch informs the other. */
+/** Keeps the local replicas and the descriptors in agreement; whichever knows the later epoch informs the other. It visits only the groups that have changed. */
 final class ReplicaSupervisor {
     private final String ownName;
     private final ManagerHost host;
     private final ReplicaController controller;
     private final GroupDirectory directory;
-    private final Map<Long, LocalReplica> replicas = new TreeMap<>();
+    private final Map<Long, LocalReplica> replicas = new HashMap<>();
+    private final Intents intents;
     private final RequestRates requestRates = new RequestRates();
+    private final LedGroups ledGroups = new LedGroups();
+    private final WatchCounts watches;
+
+    /** The groups that the next collection reconciles even if their replica has not changed. */
+    private final Set<Long> pendingGroupIds = new TreeSet<>();
+
+    /** The primaries whose request count has grown since the last collection. */
+    private final Set<Long> requestedGroupIds = new HashSet<>();
+
+    /** The groups whose replica is loading or recovering, or has yet to start. */
+    private final Set<Long> loadingGroupIds = new HashSet<>();
 
     /** The groups that reported a change during the current collection, whose collected reports may be older. */
     private final Set<Long> changedGroupIds = new TreeSet<>();
 
-    ReplicaSupervisor(String ownName, ManagerHost host, ReplicaController controller, GroupDirectory directory) {
+    ReplicaSupervisor(
+            String ownName, ManagerHost host, ReplicaController controller, GroupDirectory directory, Intents intents) {
+        this.intents = intents;
+        this.watches = new WatchCounts(ownName);
         this.ownName = ownName;
         this.host = host;
         this.controller = controller;
@@ -35,43 +53,117 @@ final class ReplicaSupervisor {
     }
 
     void putReport(LocalReplica replica) {
-        replicas.put(replica.groupId(), replica);
+        replaceReport(replica.groupId(), replica);
         changedGroupIds.add(replica.groupId());
     }
 
-    /** Collects all reports, reconciles every group and runs {@code onDone}. One collection runs at a time. */
+    private void replaceReport(long groupId, @Nullable LocalReplica replica) {
+        LocalReplica previous = replica == null ? replicas.remove(groupId) : replicas.put(groupId, replica);
+        if (previous != null) {
+            watches.countReplica(previous, -1);
+        }
+        if (replica != null) {
+            watches.countReplica(replica, 1);
+            if (replica.serving() && replica.requestCount() > (previous == null ? 0 : previous.requestCount())) {
+                requestedGroupIds.add(groupId);
+            }
+        }
+        pendingGroupIds.add(groupId);
+        updateLoading(groupId);
+    }
+
+    /** The hint or the target of the group has changed. */
+    void reconcileSoon(long groupId) {
+        if (replicas.containsKey(groupId)) {
+            pendingGroupIds.add(groupId);
+        }
+    }
+
+    /** Collects the changed reports, reconciles their groups and runs {@code onDone}. One collection runs at a time. */
     void refreshReports(Runnable onDone) {
         changedGroupIds.clear();
-        controller.collectReports(reports -> {
-            replicas.keySet().retainAll(changedGroupIds);
-            for (LocalReplica report : reports) {
-                if (!changedGroupIds.contains(report.groupId())) {
-                    replicas.put(report.groupId(), report);
+        controller.collectChanges(changes -> {
+            for (long groupId : changes.removedGroupIds()) {
+                if (!changedGroupIds.contains(groupId)) {
+                    replaceReport(groupId, null);
                 }
             }
-            requestRates.recordCounts(reports, host.getNanoTime());
-            Set<Long> groupIds = new TreeSet<>(replicas.keySet());
-            groupIds.addAll(directory.getOwnGroupIds());
-            groupIds.forEach(this::reconcileGroup);
+            for (LocalReplica report : changes.replicas()) {
+                if (!changedGroupIds.contains(report.groupId())) {
+                    replaceReport(report.groupId(), report);
+                }
+            }
+            List<Long> groupIds = List.copyOf(pendingGroupIds);
+            pendingGroupIds.clear();
+            for (long groupId : groupIds) {
+                measureRate(groupId);
+                reconcileGroup(groupId);
+            }
+            requestedGroupIds.clear();
             onDone.run();
         });
     }
 
+    private void measureRate(long groupId) {
+        LocalReplica replica = replicas.get(groupId);
+        boolean hasPublishedRate = directory.getRequestRate(groupId) > 0;
+        if (replica == null
+                || !replica.serving()
+                || (!hasPublishedRate && requestRates.isIdle(groupId, replica.requestCount()))) {
+            requestRates.stopMeasuring(groupId);
+        } else if (hasPublishedRate || requestedGroupIds.contains(groupId) || requestRates.isMeasuring(groupId)) {
+            requestRates.recordCount(groupId, replica.requestCount(), host.getNanoTime());
+            pendingGroupIds.add(groupId);
+        }
+    }
+
     void reconcileGroup(long groupId) {
+        exchangeEpochs(groupId);
+        updateLoading(groupId);
+        GroupDescriptor group = directory.findDescriptor(groupId);
+        LocalReplica replica = replicas.get(groupId);
+        if (replica != null
+                && replica.serving()
+                && group != null
+                && !group.deleted()
+                && group.epoch() == replica.epoch()) {
+            ledGroups.putGroup(
+                    new LedGroup(group, replica),
+                    !intents.getTargetMembers(groupId).isEmpty(),
+                    directory.getRequestRate(groupId) > 0);
+        } else {
+            ledGroups.removeGroup(groupId);
+        }
+    }
+
+    private void updateLoading(long groupId) {
+        LocalReplica replica = replicas.get(groupId);
+        if (replica == null ? directory.getOwnGroupIds().contains(groupId) : replica.loading()) {
+            loadingGroupIds.add(groupId);
+        } else {
+            loadingGroupIds.remove(groupId);
+        }
+    }
+
+    /** A call of the controller is repeated in each collection, until a report shows its effect. */
+    private void exchangeEpochs(long groupId) {
         GroupDescriptor group = directory.findDescriptor(groupId);
         LocalReplica replica = replicas.get(groupId);
         if (group == null) {
             return;
         }
         if (group.deleted()) {
-            if (replicas.remove(groupId) != null) {
+            if (replica != null) {
+                replaceReport(groupId, null);
                 controller.stopReplica(groupId);
             }
         } else if (replica == null || replica.epoch() < group.epoch()) {
             if (group.members().contains(ownName)) {
                 controller.startReplica(group, StartMode.RECOVERY);
+                pendingGroupIds.add(groupId);
             } else if (replica != null && replica.phase() != Phase.RETIRED) {
                 controller.announceDescriptor(group);
+                pendingGroupIds.add(groupId);
             }
         } else if (replica.epoch() > group.epoch()) {
             directory.publishDescriptor(new GroupDescriptor(
@@ -88,21 +180,13 @@ final class ReplicaSupervisor {
         }
     }
 
-    Map<Long, LedGroup> getLedGroups() {
-        Map<Long, LedGroup> groups = new LinkedHashMap<>();
-        for (LocalReplica replica : replicas.values()) {
-            GroupDescriptor group = directory.findDescriptor(replica.groupId());
-            if (replica.serving() && group != null && !group.deleted() && group.epoch() == replica.epoch()) {
-                groups.put(group.groupId(), new LedGroup(group, replica));
-            }
-        }
-        return groups;
+    LedGroups getLedGroups() {
+        return ledGroups;
     }
 
     /** Returns true if a replica is loading or recovering, or has yet to start. */
     boolean isAnyLoading() {
-        return !replicas.keySet().containsAll(directory.getOwnGroupIds())
-                || replicas.values().stream().anyMatch(LocalReplica::loading);
+        return !loadingGroupIds.isEmpty();
     }
 
     boolean isAnyServingWithBackups() {
@@ -116,21 +200,8 @@ final class ReplicaSupervisor {
                 .anyMatch(replica -> replica.phase() == Phase.CHANGING && groupIds.contains(replica.groupId()));
     }
 
-    /** Returns the nodes that the local replicas depend on, with true for those that host one of their primaries. */
+    /** See {@link WatchCounts#computeWatches}. */
     Map<String, Boolean> computeWatches() {
-        Map<String, Boolean> watches = new TreeMap<>();
-        for (LocalReplica replica : replicas.values()) {
-            if (replica.phase() == Phase.RETIRED) {
-                continue;
-            }
-            List<String> previousMembers = replica.phase() == Phase.CHANGING ? replica.previousMembers() : List.of();
-            previousMembers.forEach(node -> watches.putIfAbsent(node, false));
-            boolean isMember = replica.members().contains(ownName);
-            for (String node : replica.members()) {
-                watches.merge(node, isMember && node.equals(replica.primary()), Boolean::logicalOr);
-            }
-        }
-        watches.remove(ownName);
-        return watches;
+        return watches.computeWatches();
     }
 }

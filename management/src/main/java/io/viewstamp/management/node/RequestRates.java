@@ -2,13 +2,12 @@ package io.viewstamp.management.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.viewstamp.management.LocalReplica;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** Measures the requests per second of each group whose primary is on this node, in consecutive windows. */
+/** Measures the requests per second of the busy groups whose primary is on this node, in consecutive windows. */
 final class RequestRates {
     private static final long WINDOW_NANOS = SECONDS.toNanos(10);
 
@@ -17,16 +16,27 @@ final class RequestRates {
 
     private record Window(long startNanos, long startCount, boolean first, OptionalLong previousRate) {}
 
-    private Map<Long, Window> windows = Map.of();
+    private final Map<Long, Window> windows = new HashMap<>();
 
-    void recordCounts(Collection<LocalReplica> replicas, long nowNanos) {
-        Map<Long, Window> nextWindows = new HashMap<>();
-        for (LocalReplica replica : replicas) {
-            if (replica.serving()) {
-                nextWindows.put(replica.groupId(), advanceWindow(replica, nowNanos));
-            }
-        }
-        windows = nextWindows;
+    /** Must be repeated for each group that {@link #isMeasuring}. */
+    void recordCount(long groupId, long requestCount, long nowNanos) {
+        windows.compute(groupId, (_, window) -> advanceWindow(window, requestCount, nowNanos));
+    }
+
+    boolean isMeasuring(long groupId) {
+        return windows.containsKey(groupId);
+    }
+
+    /** Returns true if the last rate was 0, and the group has had no request since. */
+    boolean isIdle(long groupId, long requestCount) {
+        Window window = windows.get(groupId);
+        return window != null
+                && window.previousRate().equals(OptionalLong.of(0))
+                && window.startCount() == requestCount;
+    }
+
+    void stopMeasuring(long groupId) {
+        windows.remove(groupId);
     }
 
     /** Returns the rate in the last complete window, if there is one. */
@@ -35,9 +45,7 @@ final class RequestRates {
         return window == null ? OptionalLong.empty() : window.previousRate();
     }
 
-    private Window advanceWindow(LocalReplica replica, long nowNanos) {
-        Window window = windows.get(replica.groupId());
-        long requestCount = replica.requestCount();
+    private static Window advanceWindow(@Nullable Window window, long requestCount, long nowNanos) {
         if (window == null || requestCount < window.startCount()) {
             return new Window(nowNanos, requestCount, true, OptionalLong.empty());
         }

@@ -31,7 +31,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class MoveCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(MoveCoordinator.class);
-    private static final int MAX_REQUIRED_MOVE_COUNT = 8;
+    /** The concurrent moves that are no balancing. That of a small replica takes one slot. */
+    private static final int MAX_REQUIRED_SLOT_COUNT = 16;
+
+    private static final int LARGE_MOVE_SLOT_COUNT = 2;
+
+    /** Bounds the time for which one call of {@link #runMoves} occupies the control loop. */
+    private static final int MAX_PLANNED_GROUP_COUNT = 1024;
+
     private static final long REPEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
     private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(3);
     private static final long TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -88,6 +95,8 @@ public final class MoveCoordinator {
     private long lastGroupSetChangeNanos;
     private long lastActivityNanos;
     private long nextBalanceSearchNanos;
+    private long balanceCursor = Long.MIN_VALUE;
+    private boolean isSearchCycleSettled = true;
 
     public MoveCoordinator(
             ManagerHost host,
@@ -119,23 +128,60 @@ public final class MoveCoordinator {
     }
 
     public void onStateChanged() {
+        isSearchCycleSettled = balanceCursor == Long.MIN_VALUE;
         nextBalanceSearchNanos = host.getNanoTime();
     }
 
-    /** Continues, ends and starts moves. {@code groups} holds all groups that this node leads, by id. */
-    public void runMoves(Map<Long, LedGroup> groups) {
-        continueMoves(groups);
-        List<LedGroup> idleGroups = new ArrayList<>(groups.values());
-        idleGroups.removeIf(group -> moves.containsKey(group.getGroupId()));
-        Collections.shuffle(idleGroups, host.getRandom());
-        for (LedGroup group : idleGroups) {
-            if (countMoves(Action.RECONFIGURE, false) < MAX_REQUIRED_MOVE_COUNT) {
-                startMove(repairPlanner.planStep(group));
-            }
+    /** Continues, ends and starts moves. A group that is healthy and has no requests is visited only for balancing. */
+    public void runMoves(LedGroups groups) {
+        continueMoves(groups.getGroupsById());
+        List<LedGroup> unsettledGroups =
+                shuffleGroupsWithoutMove(groups.listUnsettledGroups(repairPlanner::mayRequireStep));
+        int freeSlotCount = MAX_REQUIRED_SLOT_COUNT - countRequiredSlots();
+        for (LedGroup group : unsettledGroups.subList(0, Math.min(unsettledGroups.size(), MAX_PLANNED_GROUP_COUNT))) {
+            Step step = freeSlotCount > 0 ? repairPlanner.planStep(group) : null;
+            freeSlotCount -= step != null && step.action() == Action.RECONFIGURE ? getSlotCount(group) : 0;
+            startMove(step);
         }
         if (host.getNanoTime() - nextBalanceSearchNanos >= 0 && isBalancingAllowed()) {
-            startBalancingMoves(idleGroups);
+            continueBalanceSearch(groups);
         }
+    }
+
+    private List<LedGroup> shuffleGroupsWithoutMove(List<LedGroup> groups) {
+        groups.removeIf(group -> moves.containsKey(group.getGroupId()));
+        Collections.shuffle(groups, host.getRandom());
+        return groups;
+    }
+
+    private int countRequiredSlots() {
+        return moves.values().stream()
+                .filter(move -> move.step.action() == Action.RECONFIGURE && move.step.reason() != Reason.BALANCE)
+                .map(move -> ledGroups.get(move.step.group().groupId()))
+                .mapToInt(group -> group == null ? 0 : getSlotCount(group))
+                .sum();
+    }
+
+    private static int getSlotCount(LedGroup group) {
+        return group.getCopyBytes() <= PermitIssuer.MAX_SMALL_REPLICA_BYTES ? 1 : LARGE_MOVE_SLOT_COUNT;
+    }
+
+    /** Searches the next groups in the order of their ids, and pauses once a whole cycle has found nothing to do. */
+    private void continueBalanceSearch(LedGroups groups) {
+        List<Long> groupIds = groups.getGroupsById().tailMap(balanceCursor, false).keySet().stream()
+                .limit(MAX_PLANNED_GROUP_COUNT)
+                .toList();
+        boolean areAllEligible = startBalancingMoves(shuffleGroupsWithoutMove(groups.listBusyGroupsAnd(groupIds)));
+        isSearchCycleSettled &= areAllEligible && !isActive();
+        if (groupIds.size() == MAX_PLANNED_GROUP_COUNT) {
+            balanceCursor = groupIds.getLast();
+            return;
+        }
+        if (isSearchCycleSettled) {
+            nextBalanceSearchNanos = host.getNanoTime() + BALANCE_SEARCH_INTERVAL_NANOS;
+        }
+        balanceCursor = Long.MIN_VALUE;
+        isSearchCycleSettled = true;
     }
 
     /** Replaces all other moves by primary transfers. Returns false if none is in progress or possible. */
@@ -235,7 +281,8 @@ public final class MoveCoordinator {
                                 || cluster.getLoad(node).getReplicaCount() == 0);
     }
 
-    private void startBalancingMoves(List<LedGroup> idleGroups) {
+    /** Returns false if a group may become eligible without any gossip. */
+    private boolean startBalancingMoves(List<LedGroup> idleGroups) {
         List<LedGroup> groups = new ArrayList<>(idleGroups);
         groups.removeIf(group ->
                 !cluster.intents().getTargetMembers(group.getGroupId()).isEmpty()
@@ -246,17 +293,14 @@ public final class MoveCoordinator {
                 && groups.stream()
                         .flatMap(group -> group.getBackups().stream())
                         .noneMatch(cluster.conditions()::isImpaired);
-        groups.removeIf(group -> moves.containsKey(group.getGroupId()));
-        if (countMoves(Action.RECONFIGURE, true) == 0) {
+        if (countBalancingMoves(Action.RECONFIGURE) == 0) {
             startMove(balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         }
-        if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {
+        if (countBalancingMoves(Action.TRANSFER_PRIMARY) == 0) {
             startMove(transferPlanner.planTransfer(groups));
         }
-        if (allEligible && !isActive()) {
-            nextBalanceSearchNanos = host.getNanoTime() + BALANCE_SEARCH_INTERVAL_NANOS;
-        }
+        return allEligible;
     }
 
     private void startMove(@Nullable Step step) {
@@ -333,9 +377,9 @@ public final class MoveCoordinator {
         return step.action() == Action.TRANSFER_PRIMARY ? transferBackoffs : replicaBackoffs;
     }
 
-    private long countMoves(Action action, boolean balancing) {
+    private long countBalancingMoves(Action action) {
         return moves.values().stream()
-                .filter(move -> move.step.action() == action && (move.step.reason() == Reason.BALANCE) == balancing)
+                .filter(move -> move.step.action() == action && move.step.reason() == Reason.BALANCE)
                 .count();
     }
 

@@ -22,6 +22,12 @@ public final class PermitIssuer {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MAX_REQUIRED_MOVE_COUNT = 4;
 
+    /** The move of such a replica consists of round trips and syncs, which concurrent moves share. */
+    static final long MAX_SMALL_REPLICA_BYTES = 1 << 20;
+
+    /** This many required moves of small replicas count as one move. */
+    private static final int SMALL_MOVES_PER_MOVE = 8;
+
     private record Permit(String holder, PermitRequest request, long expiryNanos) {}
 
     private final ManagerHost host;
@@ -119,7 +125,11 @@ public final class PermitIssuer {
                 .map(Permit::request)
                 .filter(other -> (other.getKind() == PermitKind.ACCEPT_PRIMARY) == forPrimary)
                 .toList();
-        if (competing.size() >= (request.getRequired() ? MAX_REQUIRED_MOVE_COUNT : 1)) {
+        long smallCount = competing.stream()
+                .filter(other -> !forPrimary && other.getReplicaBytes() <= MAX_SMALL_REPLICA_BYTES)
+                .count();
+        long moveCount = competing.size() - smallCount + smallCount / SMALL_MOVES_PER_MOVE;
+        if (request.getRequired() ? moveCount >= MAX_REQUIRED_MOVE_COUNT : !competing.isEmpty()) {
             return false;
         }
         if (forPrimary) {

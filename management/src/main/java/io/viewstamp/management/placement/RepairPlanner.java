@@ -83,6 +83,14 @@ final class RepairPlanner {
         }
     }
 
+    /**
+     * Returns true if {@link #planStep} may return a step because of {@code member}. That method is called only for the
+     * groups with such a member, with target members, or with a backup that is not caught up.
+     */
+    boolean mayRequireStep(String member) {
+        return !cluster.isActive(member) || cluster.needsReplacement(member);
+    }
+
     @Nullable
     Step planStep(LedGroup group) {
         cancelTargetWithoutRoom(group);
@@ -159,7 +167,8 @@ final class RepairPlanner {
 
     /**
      * Many primaries replace one node at once and would all choose the same least loaded node. The limit makes that
-     * node refuse as soon as the replicas that it has already admitted make it worse than the next candidate.
+     * node refuse as soon as the replicas that it has already admitted make it worse than the next candidate. While many replicas
+     * remain to be moved, the limit has slack; without it, equally loaded nodes admit one replica per refusal.
      */
     private @Nullable Step planSwap(LedGroup group, Reason reason, String removed) {
         List<String> remaining = group.getMembersExcept(removed);
@@ -168,15 +177,18 @@ final class RepairPlanner {
         }
         List<Candidate> ranked =
                 selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes(), group.getFeatureLevel());
-        List<Candidate> available = backoffs.selectAvailable(ranked, 0);
+        // Half of what each node will still receive, so that the last repairs can even out the loads.
+        int slackLevels = cluster.getLoad(removed).getReplicaCount()
+                / (2 * cluster.membership().getEntries().size());
+        List<Candidate> available = backoffs.selectAvailable(ranked, slackLevels);
         if (available.isEmpty()) {
             return null;
         }
-        Candidate chosen = available.getFirst();
+        Candidate chosen = available.get(slackLevels == 0 ? 0 : host.getRandom().nextInt(available.size()));
         long limit = ranked.stream()
                 .filter(other -> !other.equals(chosen) && other.zoneOverlap() == chosen.zoneOverlap())
                 .findFirst()
-                .map(other -> Math.max(other.loadLevel(), chosen.loadLevel()) * ClusterView.REPLICA_WEIGHT
+                .map(other -> Math.max(other.loadLevel() + slackLevels, chosen.loadLevel()) * ClusterView.REPLICA_WEIGHT
                         + ClusterView.REPLICA_WEIGHT / 2)
                 .orElse(Long.MAX_VALUE);
         return Step.createReconfiguration(

@@ -72,6 +72,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Refuses clients' requests to the local replica with UNAVAILABLE and {@code reason}; null ends that. */
     void setSuspension(long groupId, @Nullable String reason);
 
+    /** Runs {@code action} once the loop of the group has handled all earlier calls. */
+    void runAfterEarlierCalls(long groupId, Runnable action);
+
     /** Starts a learner, or converts a retiring or retired replica. Otherwise does nothing for a hosted group. */
     void startLearner(long groupId, Configuration configuration);
 

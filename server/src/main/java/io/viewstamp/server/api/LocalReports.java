@@ -6,11 +6,18 @@ import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.budget.MemoryLedger;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The part of the {@link DataPlane} that describes this node. */
 public interface LocalReports {
+    /** A current report, or null if the node has no replica of the group any more. */
+    record ReplicaChange(long groupId, @Nullable HostedReplica replica) {}
+
     /** Collects a current report of every local replica, tombstones included. */
     void collectReports(Consumer<List<HostedReplica>> callback);
+
+    /** Collects the reports that may have changed since the previous call. Only the manager may call it. */
+    void collectChanges(Consumer<List<ReplicaChange>> callback);
 
     /** Collects the replicas that {@link LocalGroups#setGroupAside} has kept. */
     void collectSetAsideReplicas(Consumer<List<SetAsideReplica>> callback);

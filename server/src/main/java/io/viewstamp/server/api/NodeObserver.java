@@ -25,6 +25,14 @@ public interface NodeObserver {
 
     default void onProtocolEvent(long groupId, ProtocolEvent event) {}
 
+    /** A group that is awake has run its timers. */
+    default void onGroupTicked(long groupId) {}
+
+    /** Returns true if each sleeping group should get the current tick too, and fail if that has an effect. For tests. */
+    default boolean shouldVerifySleepingGroups() {
+        return false;
+    }
+
     /** A replica started, or its epoch, view, status or serving flag changed. */
     default void onReplicaChanged(long groupId, ReplicaReport report) {}
 

@@ -131,6 +131,21 @@ public final class MemoryLedger {
         return plan.getPressureLevel() != MemoryPressure.Level.NORMAL;
     }
 
+    /** Returns true if a shortage on any node may require checkpoints or compactions of groups without work. */
+    public boolean isAnyMemberShort(long minHistoryBytes) {
+        if (isThrottling() || !logLimits.equals(LogLimits.UNLIMITED)) {
+            return true;
+        }
+        for (MemberCapacity member : members.values()) {
+            CapacityReport capacity = member.getReport();
+            if (capacity.getGroupHistoryBytes() < minHistoryBytes
+                    || capacity.getPressure().getRefusesEntries()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns true unless the entries since the last update, and {@code addedBytes} of heap, may exhaust the node. */
     public boolean canReceiveEntries(long addedBytes) {
         return receivedBytes.get() < plan.getReceivableBytes(addedBytes + unmeasuredBytes);

@@ -121,6 +121,10 @@ final class EntryFilter {
         return unexecutedBytes;
     }
 
+    boolean isIdle() {
+        return refusedBytes == NOT_REFUSING;
+    }
+
     /** Returns {@code message}, a copy with fewer entries, or null to drop it. */
     @Nullable
     Message filterMessage(Message message, long nowNanos) {

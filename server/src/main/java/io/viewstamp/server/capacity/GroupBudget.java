@@ -8,6 +8,7 @@ import io.viewstamp.server.budget.ReplicaUsage;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.HistoryLimits;
+import io.viewstamp.statemachine.HistoryPins;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -180,6 +181,18 @@ public final class GroupBudget {
         if (state.isServing() && ledger.cannotFreeLog()) {
             requestPrimaryTransfer();
         }
+    }
+
+    /** Returns true if {@link #tick} changes nothing until the next event, unless a member is short of capacity. */
+    public boolean isIdle() {
+        GroupService service = host.getState().findService();
+        return entryFilter.isIdle()
+                && transfers.isIdle(loop.getNanoTime())
+                && !isStuck()
+                && pinnedWindowBytes == Long.MAX_VALUE
+                && unavailableSinceNanos == AVAILABLE
+                && getUsage().transientBytes() == 0
+                && (service == null || service.getHistoryPins().getOldestListingRevision() == HistoryPins.NO_REVISION);
     }
 
     /** Returns the history beyond its limit if the group has been unable to commit for a while, and otherwise 0. */

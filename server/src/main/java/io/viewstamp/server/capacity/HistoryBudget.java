@@ -36,13 +36,40 @@ public final class HistoryBudget {
         this.limits = new HistoryLimits(options.getMinHistoryBytes(), options.maxHistoryBytes(), Long.MAX_VALUE);
     }
 
-    /** Called for each group between two calls of {@link #updateLimits}. */
-    public void addGroup(long historyBytes) {
-        groupCount++;
-        loopBytes += historyBytes;
-        busyGroupCount += historyBytes > limits.oldBytes() ? 1 : 0;
-        pinningGroupCount += historyBytes > 2 * limits.recentBytes() ? 1 : 0;
-        unpinnedBytes += Math.min(historyBytes, limits.recentBytes());
+    /** The part of the sums that one group has added, as of its last tick. */
+    public final class Share {
+        private int count;
+        private int busyCount;
+        private int pinningCount;
+        private long bytes;
+        private long recentBytes;
+
+        public void setHistoryBytes(long historyBytes) {
+            clear();
+            count = 1;
+            busyCount = historyBytes > limits.oldBytes() ? 1 : 0;
+            pinningCount = historyBytes > 2 * limits.recentBytes() ? 1 : 0;
+            bytes = historyBytes;
+            recentBytes = Math.min(historyBytes, limits.recentBytes());
+            addToSums(1);
+        }
+
+        public void clear() {
+            addToSums(-count);
+            count = 0;
+        }
+
+        private void addToSums(int factor) {
+            groupCount += factor;
+            busyGroupCount += factor * busyCount;
+            pinningGroupCount += factor * pinningCount;
+            loopBytes += factor * bytes;
+            unpinnedBytes += factor * recentBytes;
+        }
+    }
+
+    public Share createShare() {
+        return new Share();
     }
 
     /**
@@ -61,11 +88,6 @@ public final class HistoryBudget {
                 computeShare(budgetBytes / BUDGET_TO_OLD_HISTORY_RATIO, groupCount),
                 recentBytes,
                 Math.max(recentBytes, pinnedBytes));
-        groupCount = 0;
-        busyGroupCount = 0;
-        pinningGroupCount = 0;
-        unpinnedBytes = 0;
-        loopBytes = 0;
     }
 
     private long computeShare(long budgetBytes, int shareCount) {

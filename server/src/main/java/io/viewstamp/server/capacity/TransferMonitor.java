@@ -55,4 +55,8 @@ final class TransferMonitor {
         return progressByNode.values().stream()
                 .anyMatch(progress -> nowNanos - progress.nanos() < PROGRESS_TIMEOUT_NANOS);
     }
+
+    boolean isIdle(long nowNanos) {
+        return progressByNode.isEmpty() || !isTransferAdvancing(nowNanos);
+    }
 }

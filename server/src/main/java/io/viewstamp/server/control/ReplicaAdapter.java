@@ -9,9 +9,11 @@ import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.LocalReports.ReplicaChange;
 import io.viewstamp.server.control.cluster.Descriptors;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +134,16 @@ final class ReplicaAdapter implements ReplicaController {
     }
 
     @Override
-    public void collectReports(Consumer<List<LocalReplica>> callback) {
-        dataPlane.collectReports(replicas -> callback.accept(
-                replicas.stream().map(ReplicaAdapter::toLocalReplica).toList()));
+    public void collectChanges(Consumer<Changes> callback) {
+        dataPlane.collectChanges(changes -> callback.accept(new Changes(
+                changes.stream()
+                        .filter(change -> change.replica() == null)
+                        .map(ReplicaChange::groupId)
+                        .toList(),
+                changes.stream()
+                        .map(ReplicaChange::replica)
+                        .filter(Objects::nonNull)
+                        .map(ReplicaAdapter::toLocalReplica)
+                        .toList())));
     }
 }

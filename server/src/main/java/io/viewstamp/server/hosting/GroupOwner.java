@@ -18,4 +18,10 @@ interface GroupOwner extends ServingLoop {
 
     /** Runs {@code action} on the control loop, unless the control plane's start will supersede it. */
     void callControlPlane(Consumer<ControlPlane> action);
+
+    /** The description of {@code group} may have changed since its last call of {@link HostedGroup#describeChange}. */
+    void onReportOutdated(HostedGroup group);
+
+    /** Wakes {@code group} once, at the next evidence of a backlog of renewals. */
+    void wakeOnRenewalBacklog(HostedGroup group);
 }

@@ -7,6 +7,7 @@ import io.viewstamp.server.capacity.GroupBudget;
 import io.viewstamp.server.capacity.GroupCapacity;
 import io.viewstamp.server.replica.PeerLevels;
 import io.viewstamp.server.serving.OutageMeter;
+import io.viewstamp.server.serving.TickClock;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.CapacityResult;
 import io.viewstamp.statemachine.DeletionStep;
@@ -32,7 +33,8 @@ final class GroupServiceContext implements ServiceContext {
     private final GroupCapacity capacity;
     private final PeerLevels peerLevels;
     private final DeliveryWindow deliveryWindow;
-    private final OutageMeter outageMeter = new OutageMeter();
+    private final TickClock tickClock;
+    private final OutageMeter outageMeter;
     private final long createdNanos;
 
     GroupServiceContext(
@@ -42,7 +44,10 @@ final class GroupServiceContext implements ServiceContext {
             GroupBudget budget,
             GroupCapacity capacity,
             PeerLevels peerLevels,
-            DeliveryWindow deliveryWindow) {
+            DeliveryWindow deliveryWindow,
+            TickClock tickClock) {
+        this.tickClock = tickClock;
+        this.outageMeter = new OutageMeter(tickClock);
         this.group = group;
         this.loop = loop;
         this.context = context;
@@ -208,12 +213,17 @@ final class GroupServiceContext implements ServiceContext {
 
     /** @param hasPrimary the replica is normal, and its primary is reachable */
     void tick(boolean hasPrimary) {
-        outageMeter.tick(hasPrimary && !isRefusingClients(), loop.getNanoTime());
+        outageMeter.setAvailable(hasPrimary && !isRefusingClients());
     }
 
     @Override
     public long getOutageNanos() {
         return outageMeter.getOutageNanos(getNanoTime());
+    }
+
+    @Override
+    public long getRunningNanos() {
+        return tickClock.getRunningNanos(getNanoTime());
     }
 
     @Override

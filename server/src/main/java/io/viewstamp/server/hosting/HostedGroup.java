@@ -30,6 +30,7 @@ import io.viewstamp.server.replica.StatusLog;
 import io.viewstamp.server.serving.GroupRequests;
 import io.viewstamp.server.serving.MemberChannel;
 import io.viewstamp.server.serving.ServingReplica;
+import io.viewstamp.server.serving.TickClock;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
@@ -58,7 +59,9 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     private final long groupId;
     private final GroupOwner owner;
     private final PeerHealth peers;
-    private final HistoryBudget historyBudget;
+    private final HistoryBudget.Share historyShare;
+    private final LoopResources resources;
+    private final TickScheduler.Entry ticks;
     private final Loop loop;
     private final HostingContext context;
     private final GroupStorage storage;
@@ -84,7 +87,17 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     private long notifiedSequence;
     private boolean statusChanged;
     private boolean flushDeferred;
+    private boolean isTicking;
     private boolean deleted;
+
+    /** The members that this group has added to {@link LoopResources#memberNodes}. */
+    private List<String> countedMembers = List.of();
+
+    /** True from an event until {@link #describeChange}. */
+    private boolean isReportOutdated;
+
+    /** Counts messages and requests for a flush. Except for a checkpoint, each effect of a tick is one of them. */
+    private int outputCount;
 
     HostedGroup(long groupId, GroupOwner owner, HostingContext context, LoopResources resources) {
         this.groupId = groupId;
@@ -92,16 +105,18 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         this.loop = owner.getLoop();
         this.context = context;
         this.peers = resources.peers();
-        this.historyBudget = resources.historyBudget();
+        this.resources = resources;
+        this.historyShare = resources.historyBudget().createShare();
+        this.ticks = resources.ticks().addEntry(this::tick);
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, resources.durability(), this::onDurable);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
         this.peerLevels = new PeerLevels(context.transport()::getFeatureLevel);
         this.members = new MemberReports(context.nodeName(), context.ledger(), this::getReplica);
-        this.budget = new GroupBudget(groupId, loop, context.ledger(), historyBudget, members, this);
+        this.budget = new GroupBudget(groupId, loop, context.ledger(), resources.historyBudget(), members, this);
         GroupCapacity capacity = new GroupCapacity(loop, context.ledger(), members, budget);
-        this.serviceContext =
-                new GroupServiceContext(this, loop, context, budget, capacity, peerLevels, owner.getDeliveryWindow());
+        this.serviceContext = new GroupServiceContext(
+                this, loop, context, budget, capacity, peerLevels, owner.getDeliveryWindow(), resources.tickClock());
         ServiceFactory services =
                 new ServiceFactory(serviceContext, context.options().namespace());
         this.state = new HostedState(this, loop, storage, context.blockingExecutor(), budget, services);
@@ -215,6 +230,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         requests.abortAll("group " + groupId + " is deleted");
         checkpoints.releaseReservations();
         budget.close();
+        ticks.cancel();
+        setCountedMembers(List.of());
     }
 
     private void closeReplica() {
@@ -222,6 +239,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         replica = null;
         state.clear();
         contacts.clear();
+        historyShare.clear();
         if (closing != null) {
             try {
                 closing.close();
@@ -296,6 +314,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
 
     @Override
     public void callReplica(Consumer<Replica> action) {
+        wake();
+        runReplicaAction(action);
+    }
+
+    private void runReplicaAction(Consumer<Replica> action) {
         if (replica == null) {
             return;
         }
@@ -332,6 +355,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
 
     @Override
     public boolean tryHandleRequest(ClientRequest request, Caller caller) {
+        wake();
         try {
             return state.getService().tryHandle(request, caller);
         } catch (RuntimeException | Error e) {
@@ -380,21 +404,86 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         requests.resume();
     }
 
-    void tick() {
+    @Override
+    public void wake() {
+        if (isTicking) {
+            return;
+        }
+        ticks.wake();
+        markReportOutdated();
+    }
+
+    private void markReportOutdated() {
+        if (!isReportOutdated) {
+            isReportOutdated = true;
+            owner.onReportOutdated(this);
+        }
+    }
+
+    /** Returns the result of {@link #getTickDelayMillis} after the tick. */
+    private long tick() {
+        context.observer().onGroupTicked(groupId);
+        markReportOutdated();
+        runTimers();
+        long delayMillis = getTickDelayMillis();
+        if (delayMillis > 0 && requests.hasRecentRenewals()) {
+            owner.wakeOnRenewalBacklog(this);
+        }
+        return delayMillis;
+    }
+
+    private void runTimers() {
+        isTicking = true;
         peerLevels.tick();
         requests.tick();
         serviceContext.tick(report != null && report.status() == ReplicaStatus.NORMAL && !isBetweenPrimaries());
-        callReplica(running -> {
+        runReplicaAction(running -> {
             running.tick();
             updateBudget(running);
             if (state.isLoading()) {
+                historyShare.clear();
                 return;
             }
             state.getService().tick();
             checkpoints.checkpointIfDue(running, state.getService());
-            historyBudget.addGroup(state.getService().getHistoryBytes());
+            historyShare.setHistoryBytes(state.getService().getHistoryBytes());
         });
         resumeParkedRequests();
+        isTicking = false;
+    }
+
+    /** Returns how long {@link #runTimers} has no effect without an event. Has one term for each of its steps. */
+    private long getTickDelayMillis() {
+        if (!peerLevels.isIdle() || !requests.isIdle()) {
+            return 0;
+        } else if (replica == null) {
+            return Long.MAX_VALUE;
+        } else if (!replica.isIdle() || !budget.isIdle()) {
+            return 0;
+        } else if (state.isLoading()) {
+            return Long.MAX_VALUE;
+        }
+        // The serving clock must be read during a suspension, so that it omits that time.
+        boolean isSuspended = isServing() && serviceContext.isRefusingClients();
+        return isSuspended || !checkpoints.isIdle() ? 0 : state.getService().getTickDelayMillis();
+    }
+
+    /** Fails the replica if the group sleeps although a tick has an effect, which shows a missing call of {@link #wake}. */
+    void verifySleep() {
+        if (!ticks.isSleeping(loop.getNanoTime())) {
+            return;
+        }
+        long delayMillis = getTickDelayMillis();
+        int initialOutputCount = outputCount;
+        runTimers();
+        boolean needsCheckpoint = replica != null && !state.isLoading() && !checkpoints.isIdle();
+        if (delayMillis <= 0 || outputCount != initialOutputCount || needsCheckpoint) {
+            fail(new IllegalStateException("group " + groupId + " sleeps with tickDelayMillis=" + delayMillis
+                    + ", and its tick has outputCount=" + (outputCount - initialOutputCount) + " and needsCheckpoint="
+                    + needsCheckpoint));
+        } else if (getTickDelayMillis() <= TickClock.INTERVAL_MILLIS) {
+            ticks.wake();
+        }
     }
 
     private void updateBudget(Replica running) {
@@ -404,14 +493,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                 report == null || report.status() != ReplicaStatus.NORMAL ? "" : report.primary());
     }
 
-    /** Keeps the connections between all members open, so that a view change does not begin with a handshake. */
-    void keepMembersConnected() {
-        if (report != null && report.status() != ReplicaStatus.RETIRED) {
-            for (String member : report.configuration().members()) {
-                if (!member.equals(context.nodeName()) && isReachable(member)) {
-                    context.transport().keepConnected(loop, member);
-                }
-            }
+    private void setCountedMembers(List<String> newMembers) {
+        if (!newMembers.equals(countedMembers)) {
+            resources.memberNodes().replaceMembers(countedMembers, newMembers);
+            countedMembers = newMembers;
         }
     }
 
@@ -447,6 +532,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     private void publishStatus() {
         HostedReplica hosted = describe();
         if (hosted != null && !deleted) {
+            onLoaderChanged();
+            setCountedMembers(hosted.report().status() == ReplicaStatus.RETIRED ? List.of() : getMembers());
             requests.onStatusChanged(hosted.report());
             statusLog.logChange(hosted.report(), context.routes().find(groupId));
             context.observer().onReplicaChanged(groupId, hosted.report());
@@ -458,7 +545,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     @Nullable
     HostedReplica describe() {
         NamespaceInfo[] info = {NamespaceInfo.getDefaultInstance()};
-        callReplica(running -> {
+        runReplicaAction(running -> {
             report = running.getReport();
             if (!state.isLoading()) {
                 info[0] = state.getService().getInfo();
@@ -477,6 +564,13 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                         info[0],
                         copyBytes,
                         requests.getRequestCount());
+    }
+
+    /** As {@link #describe}, but also null after the deletion. The next event calls {@link GroupOwner#onReportOutdated}. */
+    @Nullable
+    HostedReplica describeChange() {
+        isReportOutdated = false;
+        return deleted ? null : describe();
     }
 
     @Override
@@ -550,6 +644,17 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     }
 
     @Override
+    public void onLoaderChanged() {
+        wake();
+        resources.loads().updateState(state);
+    }
+
+    @Override
+    public boolean isDeleted() {
+        return deleted;
+    }
+
+    @Override
     public boolean mayRenewalsBeWaiting() {
         // After a pause, another task may precede the tick that records it.
         context.renewalBacklog().recordLoopDelay(owner.getDelayNanos(), loop.getNanoTime());
@@ -598,7 +703,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     @Override
     public void send(String node, Envelope envelope) {
         contacts.add(node);
-
+        outputCount++;
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }
 
@@ -634,6 +739,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
 
     @Override
     public void requestFlush() {
+        outputCount++;
         if (!flushDeferred) {
             flushDeferred = true;
             loop.defer(flushTask);
@@ -678,6 +784,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     public void onStatusChanged() {
         if (replica != null) {
             report = replica.getReport();
+            resources.loads().updateState(state);
         }
         statusChanged = true;
         requestFlush();

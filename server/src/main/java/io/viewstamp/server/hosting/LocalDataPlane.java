@@ -353,6 +353,11 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void collectChanges(Consumer<List<ReplicaChange>> callback) {
+        collectFromLoops(ReplicaLoop::describeChangedReplicas, ReplicaChange::groupId, callback);
+    }
+
+    @Override
     public void collectSetAsideReplicas(Consumer<List<SetAsideReplica>> callback) {
         collectFromLoops(ReplicaLoop::describeSetAsideGroups, SetAsideReplica::getGroupId, callback);
     }
@@ -421,6 +426,17 @@ public final class LocalDataPlane implements DataPlane {
     @Override
     public void setSuspension(long groupId, @Nullable String reason) {
         context.routes().setSuspension(groupId, reason);
+        postToOwner(groupId, owner -> {
+            HostedGroup group = owner.findGroup(groupId);
+            if (group != null) {
+                group.wake();
+            }
+        });
+    }
+
+    @Override
+    public void runAfterEarlierCalls(long groupId, Runnable action) {
+        postToOwner(groupId, owner -> owner.getLoop().post(controlLoop, action));
     }
 
     @Override

@@ -3,7 +3,16 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.server.capacity.HistoryBudget;
 import io.viewstamp.server.replica.CheckpointResources;
 import io.viewstamp.server.replica.DurabilityQueue;
+import io.viewstamp.server.replica.LoadScheduler;
+import io.viewstamp.server.serving.TickClock;
 
 /** What the groups of one loop share. */
 record LoopResources(
-        DurabilityQueue durability, HistoryBudget historyBudget, CheckpointResources checkpoints, PeerHealth peers) {}
+        DurabilityQueue durability,
+        HistoryBudget historyBudget,
+        CheckpointResources checkpoints,
+        PeerHealth peers,
+        TickScheduler ticks,
+        TickClock tickClock,
+        LoadScheduler loads,
+        MemberNodes memberNodes) {}

@@ -14,12 +14,14 @@ import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.LocalReports.ReplicaChange;
 import io.viewstamp.server.capacity.HistoryBudget;
 import io.viewstamp.server.replica.CheckpointResources;
 import io.viewstamp.server.replica.CheckpointSlots;
 import io.viewstamp.server.replica.DownloadScheduler;
 import io.viewstamp.server.replica.DurabilityQueue;
 import io.viewstamp.server.replica.LoadScheduler;
+import io.viewstamp.server.serving.TickClock;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
@@ -29,6 +31,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -39,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
 public final class ReplicaLoop implements GroupOwner {
-    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(TickClock.INTERVAL_MILLIS);
     private static final long WATCHDOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_TICK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int TICKS_PER_KEEPALIVE = 50;
@@ -62,8 +66,11 @@ public final class ReplicaLoop implements GroupOwner {
 
     private final RouteNotifier routeNotifier = new RouteNotifier();
     private final StallMeter stallMeter = new StallMeter();
+    private final Set<HostedGroup> renewingGroups = new LinkedHashSet<>();
+    private final List<HostedGroup> outdatedGroups = new ArrayList<>();
 
     private long tickCount;
+    private long backlogEvidenceNanos;
     private boolean storageBacklogged;
     private boolean reported;
 
@@ -93,7 +100,15 @@ public final class ReplicaLoop implements GroupOwner {
                 new CheckpointSlots(context.options().maxConcurrentCheckpoints()),
                 new DownloadScheduler(context.options().bulkBytesPerSecond()),
                 context.options().minCheckpointLogBytes());
-        this.resources = new LoopResources(durability, historyBudget, checkpoints, peers);
+        this.resources = new LoopResources(
+                durability,
+                historyBudget,
+                checkpoints,
+                peers,
+                new TickScheduler(),
+                new TickClock(loop.getNanoTime()),
+                new LoadScheduler(),
+                new MemberNodes());
         scheduleWatchdog();
     }
 
@@ -171,6 +186,7 @@ public final class ReplicaLoop implements GroupOwner {
         HostedGroup group = groups.get(groupId);
         if (group != null) {
             group.getLog().requestRewrite();
+            group.wake();
         } else if (setAsideGroups.containsKey(groupId)) {
             setAsideGroups.get(groupId).rewriteLog();
         }
@@ -184,6 +200,7 @@ public final class ReplicaLoop implements GroupOwner {
     void deleteGroup(long groupId) {
         deletedGroupIds.add(groupId);
         HostedGroup group = groups.remove(groupId);
+        renewingGroups.remove(group);
         if (group != null) {
             group.delete();
         }
@@ -192,6 +209,7 @@ public final class ReplicaLoop implements GroupOwner {
     void setGroupAside(long groupId, String namespace) {
         deletedGroupIds.add(groupId);
         HostedGroup group = groups.remove(groupId);
+        renewingGroups.remove(group);
         SetAsideGroup kept = group == null ? null : group.setAside(namespace);
         if (kept != null) {
             setAsideGroups.put(groupId, kept);
@@ -226,6 +244,20 @@ public final class ReplicaLoop implements GroupOwner {
                 .toList();
     }
 
+    @Override
+    public void onReportOutdated(HostedGroup group) {
+        outdatedGroups.add(group);
+    }
+
+    /** Describes the replicas that have had an event or a tick since the previous call. */
+    List<ReplicaChange> describeChangedReplicas() {
+        List<HostedGroup> changedGroups = List.copyOf(outdatedGroups);
+        outdatedGroups.clear();
+        return changedGroups.stream()
+                .map(group -> new ReplicaChange(group.getGroupId(), group.describeChange()))
+                .toList();
+    }
+
     /** A loop without groups still owns connections, so its stall must be reported too. */
     private void scheduleWatchdog() {
         nextWatchdogNanos = loop.getNanoTime() + WATCHDOG_INTERVAL_NANOS;
@@ -251,14 +283,49 @@ public final class ReplicaLoop implements GroupOwner {
         long storageQueueBytes = context.storage().getPendingBytes();
         context.ledger().setStorageQueueBytes(storageQueueBytes);
         storageBacklogged = storageQueueBytes > MAX_PENDING_STORAGE_BYTES;
-        for (HostedGroup group : groups.values()) {
-            group.tick();
-        }
+        tickGroups();
         historyBudget.updateLimits(context.budget().getHistoryLimitBytes());
         startNextLoader();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
-            groups.values().forEach(HostedGroup::keepMembersConnected);
+            keepMembersConnected();
             ChunkPool.trimChunks(loop.getNanoTime());
+        }
+    }
+
+    private void tickGroups() {
+        resources.tickClock().recordTick(loop.getNanoTime());
+        long evidenceNanos = context.renewalBacklog().getLastEvidenceNanos();
+        if (evidenceNanos != backlogEvidenceNanos) {
+            backlogEvidenceNanos = evidenceNanos;
+            renewingGroups.forEach(HostedGroup::wake);
+            renewingGroups.clear();
+        }
+        if (context.ledger().isAnyMemberShort(context.options().namespace().getMinHistoryBytes())) {
+            wakeAllGroups();
+        }
+        if (context.observer().shouldVerifySleepingGroups()) {
+
+            groups.values().forEach(HostedGroup::verifySleep);
+        }
+        resources.ticks().runPass(loop.getNanoTime());
+    }
+
+    /** For a change of the whole node on which the ticks of its groups depend. */
+    void wakeAllGroups() {
+        groups.values().forEach(HostedGroup::wake);
+    }
+
+    @Override
+    public void wakeOnRenewalBacklog(HostedGroup group) {
+        renewingGroups.add(group);
+    }
+
+    /** Keeps the connections between all members open, so that a view change does not begin with a handshake. */
+    private void keepMembersConnected() {
+        for (String node : resources.memberNodes().getNodes()) {
+            if (!node.equals(context.nodeName()) && (peers.isReachable(node) || peers.hasSlowDisk(node))) {
+                context.transport().keepConnected(loop, node);
+            }
         }
     }
 
@@ -269,8 +336,7 @@ public final class ReplicaLoop implements GroupOwner {
 
     @Override
     public void startNextLoader() {
-        LoadScheduler.startNextLoader(
-                groups.values(), HostedGroup::getState, context.ledger().isWaitingForLoads());
+        resources.loads().startNextLoader(context.ledger().isWaitingForLoads());
     }
 
     /** Returns how long this loop has been stalled. Only the control loop may call it. */

@@ -57,6 +57,7 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
     private final MemoryLedger ledger;
     private final DiskReservations disk;
     private boolean writing;
+    private boolean isIdle;
     private long reservedWriteBytes;
     private long reservedDownloadBytes;
     private @Nullable CheckpointReceiver<Runnable> lastReceiver;
@@ -103,6 +104,7 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
 
     /** Starts a checkpoint or rewrites the group's records, if either is due. */
     public void checkpointIfDue(Replica replica, GroupService service) {
+        isIdle = false;
         if (writing || service.equals(awaitedService)) {
             return;
         }
@@ -112,11 +114,12 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
             // A rewrite copies the log again in every cycle of the WAL, so a checkpoint is due earlier.
             thresholdBytes = Math.max(minLogBytes / 8, Math.min(getCheckpointBytes() / 2, MAX_REWRITE_BYTES));
         }
-        boolean due = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes
+        boolean isNeeded = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes
                         || freesMemory(replica, minLogBytes)
                         || shortensReplay(service))
-                && replica.getCommitNumber() > log.getCheckpointOpNumber()
-                && disk.canReserve(estimateFileBytes(replica), hasObsoleteFiles());
+                && replica.getCommitNumber() > log.getCheckpointOpNumber();
+        isIdle = !isNeeded && !log.isRewriteRequested();
+        boolean due = isNeeded && disk.canReserve(estimateFileBytes(replica), hasObsoleteFiles());
         awaitedService = due ? service : null;
         if (due) {
             long opNumber = replica.getCommitNumber();
@@ -139,6 +142,11 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
             // The WAL may ask all groups at once, and each rewrite copies a log.
             replica.rewriteStorage();
         }
+    }
+
+    /** Returns true if the last call of {@link #checkpointIfDue} found no checkpoint or rewrite needed or running. */
+    public boolean isIdle() {
+        return isIdle && !log.isRewriteRequested();
     }
 
     /** Returns true if most of the state has been deleted, or if this node or another member needs the memory. */

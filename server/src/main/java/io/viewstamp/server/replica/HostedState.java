@@ -94,6 +94,7 @@ public final class HostedState implements MeasuredState {
         }
         service = newService;
         loader = newLoader;
+        runner.onLoaderChanged();
     }
 
     /** A state that is not loaded yet counts as having the lowest level. */
@@ -135,12 +136,13 @@ public final class HostedState implements MeasuredState {
     }
 
     boolean isRecovering() {
-        return runner.isRecovering();
+        return runner.isRecovering() && !runner.isDeleted();
     }
 
     public void startLoader() {
         if (loader != null && !loader.isStarted()) {
             loader.start(storage, blockingExecutor);
+            runner.onLoaderChanged();
         }
     }
 
@@ -173,6 +175,7 @@ public final class HostedState implements MeasuredState {
             StateLoader continuation = createLoader(opNumber - 1, false);
             replaceState(null, continuation);
             continuation.startFrom(outdated);
+            runner.onLoaderChanged();
         } else {
             getService().apply(opNumber, command);
         }

@@ -1,8 +1,11 @@
 package io.viewstamp.server.replica;
 
-import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the {@link StateLoader}s of one loop's backups, a few at a time. They wait while a replica of the loop recovers,
@@ -15,30 +18,47 @@ public final class LoadScheduler {
     /** Lets decoding overlap execution, and bounds the length of a loop iteration. */
     private static final int MAX_STARTED_COUNT = 3;
 
-    private LoadScheduler() {}
+    /** In the order in which they began to wait. */
+    private final Set<HostedState> waitingStates = new LinkedHashSet<>();
+
+    private final Set<HostedState> startedStates = new HashSet<>();
+    private final Set<HostedState> recoveringStates = new HashSet<>();
+
+    /** Must be called when the loader of {@code state} or the status of its replica has changed. */
+    public void updateState(HostedState state) {
+        StateLoader loader = state.getLoader();
+        setMembership(waitingStates, state, loader != null && !loader.isStarted());
+        setMembership(startedStates, state, loader != null && loader.isStarted());
+        setMembership(recoveringStates, state, state.isRecovering());
+    }
+
+    private static void setMembership(Set<HostedState> states, HostedState state, boolean isMember) {
+        if (isMember) {
+            states.add(state);
+        } else {
+            states.remove(state);
+        }
+    }
 
     /** Starts the loader that has waited longest. {@code isUrgent} means that a recovery may be waiting for the loads. */
-    public static <G> void startNextLoader(
-            Collection<G> groups, Function<G, HostedState> stateOfGroup, boolean isUrgent) {
-        HostedState oldest = null;
-        long oldestAgeNanos = -1;
-        int startedCount = 0;
-        for (G group : groups) {
-            HostedState state = stateOfGroup.apply(group);
-            StateLoader loader = state.getLoader();
-            if (loader != null && loader.isStarted()) {
-                startedCount++;
-            } else if (loader != null && !loader.isPostponed() && loader.getAgeNanos() > oldestAgeNanos) {
-                oldest = state;
-                oldestAgeNanos = loader.getAgeNanos();
-            }
-        }
+    public void startNextLoader(boolean isUrgent) {
+        HostedState oldest = startedStates.size() < MAX_STARTED_COUNT ? findOldestState() : null;
         if (oldest != null
-                && startedCount < MAX_STARTED_COUNT
-                && (isUrgent
-                        || oldestAgeNanos >= MAX_DELAY_NANOS
-                        || groups.stream().map(stateOfGroup).noneMatch(HostedState::isRecovering))) {
+                && (isUrgent || recoveringStates.isEmpty() || getLoader(oldest).getAgeNanos() >= MAX_DELAY_NANOS)) {
             oldest.startLoader();
         }
+    }
+
+    private @Nullable HostedState findOldestState() {
+        for (HostedState state : waitingStates) {
+            if (!getLoader(state).isPostponed()) {
+                return state;
+            }
+        }
+        return null;
+    }
+
+    private static StateLoader getLoader(HostedState state) {
+        return Objects.requireNonNull(state.getLoader());
     }
 }

@@ -34,6 +34,11 @@ public final class PeerLevels {
         }
     }
 
+    /** Returns true unless a sender of an earlier level has to be forgotten later. */
+    public boolean isIdle() {
+        return lowestSenderLevel == FeatureLevel.CURRENT;
+    }
+
     /** Returns the lowest level among {@code members} and the recent senders, which include every learner. */
     public int getSupportedLevel(List<String> members) {
         return members.stream().mapToInt(nodeLevels).reduce(lowestSenderLevel, Math::min);

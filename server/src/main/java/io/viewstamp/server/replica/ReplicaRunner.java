@@ -30,4 +30,9 @@ public interface ReplicaRunner {
 
     /** The state has executed every committed command. */
     void onStateLoaded();
+
+    /** The state has got, started or lost a {@link StateLoader}. */
+    void onLoaderChanged();
+
+    boolean isDeleted();
 }

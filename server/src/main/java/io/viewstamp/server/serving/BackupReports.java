@@ -73,11 +73,21 @@ final class BackupReports {
     void sendBacklog(Consumer<ServingMessage.Builder> sender) {
         long nowNanos = nanoClock.getAsLong();
         if (nodeBacklog.exists(viewStartNanos, nowNanos)
-                && renewingUntilNanos - nowNanos > 0
+                && hasRecentRenewals()
                 && nowNanos - nextBacklogReportNanos >= 0) {
             nextBacklogReportNanos = nowNanos + BACKLOG_INTERVAL_NANOS;
             sender.accept(ServingMessage.newBuilder().setRenewalBacklog(true));
         }
+    }
+
+    /** Returns true if {@link #sendPin} and {@link #sendBacklog} send nothing until a request or a new backlog. */
+    boolean isIdle() {
+        return reportedRevision == HistoryPins.NO_REVISION
+                && !(hasRecentRenewals() && nodeBacklog.exists(viewStartNanos, nanoClock.getAsLong()));
+    }
+
+    boolean hasRecentRenewals() {
+        return renewingUntilNanos - nanoClock.getAsLong() > 0;
     }
 
     void onRenewalBacklog() {

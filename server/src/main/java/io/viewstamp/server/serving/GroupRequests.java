@@ -92,6 +92,7 @@ public final class GroupRequests implements CallerListener {
     }
 
     public GroupCaller createCaller(RequestSource source) {
+        replica.wake();
         GroupCaller caller =
                 new GroupCaller(source, this, () -> routeNotice, limit, servingLoop.getDeliveryWindow(), loop);
         callers.add(caller);
@@ -102,6 +103,7 @@ public final class GroupRequests implements CallerListener {
 
     @Override
     public void onRequest(ClientRequest request, int weight, long arrivalNanos, GroupCaller caller) {
+        replica.wake();
         OpenRequest existing = caller.findRequest(request.id());
         if (GroupService.isStreamControl(request)) {
             if (existing != null && GroupService.opensStream(existing.request)) {
@@ -130,6 +132,7 @@ public final class GroupRequests implements CallerListener {
     }
 
     public void onServingMessage(String sender, ServingMessage message) {
+        replica.wake();
         switch (message.getBodyCase()) {
             case FORWARDED_REQUEST -> onForwardedRequest(sender, message.getForwardedRequest());
             case RESPONSES_LOST -> forwarder.abandonRequests();
@@ -296,6 +299,16 @@ public final class GroupRequests implements CallerListener {
         if (!callers.isEmpty()) {
             replica.callLoadedService(service -> sendReports(service.getHistoryPins()));
         }
+    }
+
+    /** Returns true if {@link #tick} has no effect until a request arrives or a backlog of renewals begins. */
+    public boolean isIdle() {
+        return !hasParkedRequests() && forwarder.isIdle() && (callers.isEmpty() || reports.isIdle());
+    }
+
+    /** Returns true if a backlog of renewals on this node would concern the group. */
+    public boolean hasRecentRenewals() {
+        return reports.hasRecentRenewals();
     }
 
     private void sendReports(HistoryPins pins) {

@@ -41,6 +41,11 @@ public final class RenewalBacklog {
         }
     }
 
+    /** Changes whenever a backlog may have begun for some member. */
+    public long getLastEvidenceNanos() {
+        return lastEvidenceNanos;
+    }
+
     /**
      * Returns whether renewals may be waiting for a member that entered its view at {@code viewStartNanos}. Only the part of
      * a delay within that view counts, so the pause that has deposed a primary is no evidence in its next view.

@@ -68,6 +68,10 @@ final class RequestForwarder {
         return ageNanos > OVERDUE_NANOS;
     }
 
+    boolean isIdle() {
+        return requestsById.isEmpty();
+    }
+
     void abandonRequests() {
         while (!requestsById.isEmpty()) {
             OpenRequest request = requestsById.removeFirst();

@@ -38,4 +38,7 @@ public interface ServingReplica {
 
     /** Makes a backup check that its primary still responds. */
     void probePrimary();
+
+    /** Gives the group a tick soon, because an event may have started one of its timers. */
+    void wake();
 }

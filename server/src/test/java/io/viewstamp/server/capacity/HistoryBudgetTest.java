@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.NamespaceOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -14,10 +16,13 @@ class HistoryBudgetTest {
             new HistoryBudget(40 * MEGABYTE, 1, new AtomicLong(), NamespaceOptions.DEFAULT);
 
     private HistoryLimits computeLimits(int busyGroupCount, long busyBytes, int idleGroupCount, long availableBytes) {
+        List<HistoryBudget.Share> shares = new ArrayList<>();
         for (int i = 0; i < busyGroupCount + idleGroupCount; i++) {
-            budget.addGroup(i < busyGroupCount ? busyBytes : MEGABYTE);
+            shares.add(budget.createShare());
+            shares.getLast().setHistoryBytes(i < busyGroupCount ? busyBytes : MEGABYTE);
         }
         budget.updateLimits(availableBytes);
+        shares.forEach(HistoryBudget.Share::clear);
         return budget.getLimits();
     }
 
@@ -37,13 +42,12 @@ class HistoryBudgetTest {
         AtomicLong nodeBytes = new AtomicLong();
         HistoryBudget first = new HistoryBudget(2 * MEGABYTE, 2, nodeBytes, NamespaceOptions.DEFAULT);
         HistoryBudget second = new HistoryBudget(2 * MEGABYTE, 2, nodeBytes, NamespaceOptions.DEFAULT);
-        first.addGroup(90 * MEGABYTE);
+        first.createShare().setHistoryBytes(90 * MEGABYTE);
         first.updateLimits(100 * MEGABYTE);
         assertThat(first.getLimits().pinnedBytes()).isEqualTo(100 * MEGABYTE);
 
-        second.addGroup(30 * MEGABYTE);
+        second.createShare().setHistoryBytes(30 * MEGABYTE);
         second.updateLimits(100 * MEGABYTE);
-        first.addGroup(90 * MEGABYTE);
         first.updateLimits(100 * MEGABYTE);
         assertThat(second.getLimits().pinnedBytes()).isEqualTo(50 * MEGABYTE);
         assertThat(first.getLimits().pinnedBytes()).isEqualTo(70 * MEGABYTE);

@@ -86,6 +86,17 @@ public final class ResultEvictor {
         discardIdleResults();
     }
 
+    public long getTickDelayMillis() {
+        long resultBytes = state.clients.getResultBytes();
+        if (state.clients.getClientCount() > Math.max(MIN_CLIENT_COUNT, admittedClientCount)
+                || resultBytes > admittedResultBytes + MAX_RESULT_GROWTH_BYTES) {
+            return 0;
+        }
+        return resultBytes < MIN_RESULT_BYTES && deadlineMillisByClientId.isEmpty() && nextNumbersByClientId.isEmpty()
+                ? Long.MAX_VALUE
+                : lastCheckMillis + INTERVAL_MILLIS - clock.getElapsedMillis();
+    }
+
     /** A deletion needs a registration, so none is refused. Beyond the reserve, each displaces the least recent client. */
     private void evictSurplusClients() {
         int surplusCount = state.clients.getClientCount() - Math.max(MIN_CLIENT_COUNT, admittedClientCount);

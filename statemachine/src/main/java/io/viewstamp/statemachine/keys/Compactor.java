@@ -32,7 +32,7 @@ public final class Compactor {
     private final ServingClock clock;
     private final LogWriter log;
 
-    /** At regular intervals, oldest first. */
+    /** Oldest first, and at regular intervals while the keys change. */
     private final List<Sample> samples = new ArrayList<>();
 
     private long nextSampleElapsedMillis;
@@ -74,7 +74,7 @@ public final class Compactor {
         long maxRecentBytes = Math.min(options.maxHistoryBytes(), limits.recentBytes());
         long deletedBytes = getDeletedBytes(RESUMPTION_SAMPLE_COUNT);
         long targetRevision = Math.max(expiredRevision, findCompactionTarget(maxRecentBytes, deletedBytes));
-        if (isSampleDue && samples.size() > RESUMPTION_SAMPLE_COUNT) {
+        if (isSampleDue && samples.size() > RECENT_SAMPLE_COUNT && elapsedMillis >= options.getPinTimeoutMillis()) {
             long maxOldBytes = Math.min(maxRecentBytes, limits.oldBytes());
             long recentRevision =
                     samples.get(samples.size() - 1 - RECENT_SAMPLE_COUNT).revision();
@@ -102,6 +102,30 @@ public final class Compactor {
         if (targetRevision > compactRevision && log.submit(LogEntry.newBuilder().setCompactRevision(targetRevision))) {
             submittedRevision = targetRevision;
         }
+    }
+
+    /**
+     * Returns the time until the next sample that matters. A history within {@link NamespaceOptions#getMinHistoryBytes}
+     * is compacted only by age, so an unchanged namespace needs no sample before an earlier one expires.
+     */
+    public long getTickDelayMillis() {
+        long compactRevision = Math.max(submittedRevision, keys.getCompactRevision());
+        if (samples.isEmpty()
+                || expiredRevision > compactRevision
+                || keys.history.getBytesFrom(0) > options.getMinHistoryBytes()) {
+            return 0;
+        }
+        long sampleDelayMillis = nextSampleElapsedMillis - clock.getElapsedMillis();
+        if (samples.getLast().revision() != keys.getRevision() || getDeletedBytes(RESUMPTION_SAMPLE_COUNT) > 0) {
+            return sampleDelayMillis;
+        }
+        for (Sample sample : samples) {
+            if (sample.revision() > compactRevision) {
+                long expiryMillis = sample.elapsedMillis() + options.maxHistoryAgeMillis();
+                return Math.max(sampleDelayMillis, expiryMillis - clock.getElapsedMillis());
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** The current revision cannot be compacted, so without this an idle namespace would never free a large deletion or value. */

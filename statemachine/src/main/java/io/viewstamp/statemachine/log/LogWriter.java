@@ -57,6 +57,10 @@ public final class LogWriter {
         return unsubmittedFirstEntry == null;
     }
 
+    public boolean hasUnsubmittedFirstEntry() {
+        return unsubmittedFirstEntry != null;
+    }
+
     private boolean append(LogEntry entry, @Nullable ClientRequest request, @Nullable Caller caller) {
         byte[] command = LogEntries.encode(entry);
         KeyWrite keyWrite = KeyWrite.tryDecode(command);

@@ -59,6 +59,18 @@ public final class LoggedTimerQueue {
         }
     }
 
+    public long getTickDelayMillis() {
+        if (lastQueuedId != timers.lastId) {
+            return 0;
+        } else if (queue.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long nowNanos = context.getNanoTime();
+        return Math.min(
+                TimeUnit.NANOSECONDS.toMillis(queue.element().deadlineNanos - nowNanos),
+                PROGRESS_INTERVAL_MILLIS - TimeUnit.NANOSECONDS.toMillis(nowNanos - progressStartNanos));
+    }
+
     private void submitProgressIfDue(long nowNanos) {
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - progressStartNanos);
         if (elapsedMillis < PROGRESS_INTERVAL_MILLIS) {

@@ -16,6 +16,7 @@ public final class ServingClock {
     private final long initialMillis;
     private long elapsedNanos;
     private long lastReadNanos;
+    private long lastRunningNanos;
     private boolean isProbing;
     private long probeStartNanos;
 
@@ -23,6 +24,7 @@ public final class ServingClock {
         this.context = context;
         this.initialMillis = initialMillis;
         this.lastReadNanos = context.getNanoTime();
+        this.lastRunningNanos = context.getRunningNanos();
     }
 
     public long getMillis() {
@@ -32,8 +34,12 @@ public final class ServingClock {
     /** Returns the time for which this primary has served. */
     public long getElapsedMillis() {
         long nowNanos = context.getNanoTime();
-        long allowedNanos =
-                isProbing ? Math.max(0, probeStartNanos + MAX_STALL_NANOS - lastReadNanos) : MAX_STALL_NANOS;
+        long runningNanos = context.getRunningNanos();
+        // A gap between two readings is no pause as far as the event loop has run without this group.
+        long allowedNanos = isProbing
+                ? Math.max(0, probeStartNanos + MAX_STALL_NANOS - lastReadNanos)
+                : Math.max(MAX_STALL_NANOS, runningNanos - lastRunningNanos);
+        lastRunningNanos = runningNanos;
         elapsedNanos += context.isRefusingClients() ? 0 : Math.min(nowNanos - lastReadNanos, allowedNanos);
         lastReadNanos = nowNanos;
         return TimeUnit.NANOSECONDS.toMillis(elapsedNanos);

@@ -155,6 +155,21 @@ public final class PlanScheduler implements ShardSetObserver {
         }
     }
 
+    public long getTickDelayMillis() {
+        if (!isStarted || hasWork() || rejectedPlan != null) {
+            return 0;
+        }
+        long nowMillis = getNowMillis();
+        long delayMillis = Long.MAX_VALUE;
+        for (SetFollower follower : waitingSets) {
+            long nextPlanMillis = follower.planner.getNextPlanMillis();
+            if (nextPlanMillis != SetPlanner.NEVER) {
+                delayMillis = Math.min(delayMillis, Math.max(nextPlanMillis, nowMillis) - nowMillis);
+            }
+        }
+        return delayMillis;
+    }
+
     public void stop() {
         isStopped = true;
         state.shardSets.setObserver(ShardSetObserver.NONE);

@@ -306,6 +306,13 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public long getTickDelayMillis() {
+        return Math.min(
+                primary == null ? Long.MAX_VALUE : primary.getTickDelayMillis(),
+                reads == null ? Long.MAX_VALUE : reads.getTickDelayMillis());
+    }
+
+    @Override
     public Snapshot takeSnapshot() {
         if (state.isSuspended()) {
             throw new IllegalStateException("takeSnapshot was called between the steps of an entry");

@@ -311,6 +311,15 @@ final class Reads {
         }
     }
 
+    long getTickDelayMillis() {
+        if (streams.hasCallersAwaitingBuffers()) {
+            return 0;
+        }
+        return streams.isEmpty() || !state.isActive()
+                ? Long.MAX_VALUE
+                : TimeUnit.NANOSECONDS.toMillis(lastProbeNanos + PROBE_INTERVAL_NANOS - context.getNanoTime());
+    }
+
     void onCallerClosed(Caller caller) {
         streams.onCallerClosed(caller);
     }

@@ -57,6 +57,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteProcessor implements PrimaryInputs {
     private static final int MAX_UNCONFIRMED_REQUESTS = 131_072;
+    private static final int PROBES_PER_TTL = 4;
 
     private record UnconfirmedRequest(Request request, Caller caller) {}
 
@@ -487,11 +488,33 @@ final class WriteProcessor implements PrimaryInputs {
         resultEvictor.tick();
         // Probes bound the part of an outage that counts against sessions.
         long nowMillis = clock.getMillis();
-        long intervalMillis = sessionTimers.getShortestTtlMillis() / 4;
+        long intervalMillis = sessionTimers.getShortestTtlMillis() / PROBES_PER_TTL;
         if (sessionTimers.hasOverdueSession() || nowMillis - lastProbeMillis >= intervalMillis) {
             lastProbeMillis = nowMillis;
             probeQuorum();
         }
+    }
+
+    /** Has one term for each step of {@link #tick}. The serving clock is never fast, so a delay on it is never too long. */
+    long getTickDelayMillis() {
+        if (!tickets.isEmpty()) {
+            return 0;
+        } else if (!state.isActive()) {
+            return Long.MAX_VALUE;
+        } else if (isCompactorTickDue || upgrade.getLoggedLevel() < FeatureLevel.CURRENT) {
+            return 0;
+        }
+        long delayMillis = Math.min(compactor.getTickDelayMillis(), sessionTimers.getTickDelayMillis());
+        for (Hold hold : state.elections.getHolds()) {
+            delayMillis = Math.min(delayMillis, hold.getRemainingMillis(context.getNanoTime()));
+        }
+        delayMillis = Math.min(delayMillis, timerQueue.getTickDelayMillis());
+        delayMillis = Math.min(delayMillis, planScheduler.getTickDelayMillis());
+        delayMillis = Math.min(delayMillis, resultEvictor.getTickDelayMillis());
+        long shortestTtlMillis = sessionTimers.getShortestTtlMillis();
+        return shortestTtlMillis == Long.MAX_VALUE
+                ? delayMillis
+                : Math.min(delayMillis, lastProbeMillis + shortestTtlMillis / PROBES_PER_TTL - clock.getMillis());
     }
 
     private void continueExpiry() {

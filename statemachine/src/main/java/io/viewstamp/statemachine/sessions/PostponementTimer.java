@@ -35,7 +35,7 @@ final class PostponementTimer {
         this.lastServingMillis = servingMillis;
     }
 
-    /** Called at least once per tick while sessions exist. */
+    /** Called at least once per tick while expiry is postponed. The ticks that a group skips at other times count as a pause. */
     void recordClocks(long nowNanos, long servingMillis) {
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastNanos);
         long missingMillis = Math.max(0, elapsedMillis - (servingMillis - lastServingMillis));

@@ -154,6 +154,8 @@ public final class SessionTimers {
 
     /** Records a renewal of {@code references} on this replica, and returns the note for the backups. */
     public byte[] noteRenewal(List<SessionRef> references) {
+        // The backlog may have begun since the last tick.
+        isExpiryPostponed |= context.mayRenewalsBeWaiting();
         RenewalNote.Builder builder = RenewalNote.newBuilder().setIsExpiryPostponed(isExpiryPostponed);
         // An unknown session is included, because its opening may be applied before the renewal is answered.
         references.forEach(reference -> builder.addSessionIds(reference.getSessionId()));
@@ -345,5 +347,21 @@ public final class SessionTimers {
             nextClockEntryElapsedMillis = elapsedMillis
                     + Math.clamp(elapsedMillis / 4, MIN_CLOCK_ENTRY_INTERVAL_MILLIS, MAX_CLOCK_ENTRY_INTERVAL_MILLIS);
         }
+    }
+
+    /** Returns the time until a session may be overdue, or a mark or the clock may have to be logged. */
+    public long getTickDelayMillis() {
+        if ((isExpiryPostponed && !queue.isEmpty()) || log.hasUnsubmittedFirstEntry()) {
+            return 0;
+        }
+        long delayMillis = queue.isEmpty() ? Long.MAX_VALUE : queue.element().queuedDeadlineMillis - clock.getMillis();
+        if (uncheckedTimers != null) {
+            long lateMillis = timers.isEmpty() ? 0 : (long) (LATE_TTL_FRACTION * shortestTtlMillis);
+            delayMillis = Math.min(delayMillis, lateMillis - clock.getElapsedMillis());
+        }
+        if (isMarkPending || sessions.hasIdleSessions()) {
+            delayMillis = Math.min(delayMillis, nextClockEntryElapsedMillis - clock.getElapsedMillis());
+        }
+        return delayMillis;
     }
 }

@@ -163,6 +163,10 @@ public final class TicketTable {
         }
     }
 
+    public boolean isEmpty() {
+        return ticketsByNumber.isEmpty();
+    }
+
     private void removeTicket(Ticket ticket) {
         ticketsByNumber.remove(ticket.number);
         index.removeTicket(ticket);

@@ -127,4 +127,8 @@ final class FanOut {
             action.accept(callersAwaitingBuffers.removeFirst());
         }
     }
+
+    boolean hasCallersAwaitingBuffers() {
+        return !callersAwaitingBuffers.isEmpty();
+    }
 }

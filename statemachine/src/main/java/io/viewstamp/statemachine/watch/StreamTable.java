@@ -189,6 +189,10 @@ public final class StreamTable {
         fanOut.pollCallersAwaitingBuffers(this::onCallerWritable);
     }
 
+    public boolean hasCallersAwaitingBuffers() {
+        return fanOut.hasCallersAwaitingBuffers();
+    }
+
     /** Called about once a second. Bounds the delay of a lost notification, and the age of shared encodings. */
     public void resumePausedStreams() {
         fanOut.encodings.clear();

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,12 +26,16 @@ import org.jspecify.annotations.Nullable;
  * replica that has never been confirmed, or has lost its state, adopts the frozen nodes of another member. See journal/decisions/restart-confirmation.md.
  */
 final class ConfirmationQuorums {
+    /** The prefix of all keys. The empty record with this key shows that the node stores confirmations. */
     private static final String RECORD_KEY = "control/confirmations";
+
+    /** Each record covers one range of group ids, so that a change costs the same with any number of groups. */
+    private static final int GROUP_IDS_PER_RECORD = 128;
 
     private final ControlContext context;
     private final DataPlane dataPlane;
-    private final Set<Long> confirmedGroupIds = new TreeSet<>();
-    private final Map<Long, Quorum> quorumsByGroupId = new TreeMap<>();
+    private final NavigableSet<Long> confirmedGroupIds = new TreeSet<>();
+    private final NavigableMap<Long, Quorum> quorumsByGroupId = new TreeMap<>();
 
     /** The processes whose gossip state this process has merged, by node name. */
     private final Map<String, NodeReply> repliesByNode = new HashMap<>();
@@ -51,26 +57,29 @@ final class ConfirmationQuorums {
      */
     void start(Map<String, byte[]> records, Set<Long> intactGroupIds) {
         // Release 0.3.0 stores no record, and counts the nodes that it knows for every replica.
-        Collection<Long> lastConfirmedIds = intactGroupIds;
-        byte[] bytes = records.get(RECORD_KEY);
-        if (bytes != null) {
-            ConfirmationRecord record = Formats.parse(
-                    ConfirmationRecord.parser(),
-                    ByteString.copyFrom(bytes),
-                    ConfirmationRecord::getFormatVersion,
-                    RECORD_KEY);
-            lastConfirmedIds = record.getConfirmedGroupIdsList();
-            for (FrozenNodes frozen : record.getFrozenNodesList()) {
-                Quorum quorum = new Quorum(frozen.getNodesList(), 0);
-                frozen.getGroupIdsList().forEach(groupId -> quorumsByGroupId.put(groupId, quorum));
+        Set<Long> lastConfirmedIds = new TreeSet<>(records.containsKey(RECORD_KEY) ? Set.of() : intactGroupIds);
+        records.forEach((key, bytes) -> {
+            if (key.startsWith(RECORD_KEY)) {
+                ConfirmationRecord record = Formats.parse(
+                        ConfirmationRecord.parser(),
+                        ByteString.copyFrom(bytes),
+                        ConfirmationRecord::getFormatVersion,
+                        key);
+                lastConfirmedIds.addAll(record.getConfirmedGroupIdsList());
+                for (FrozenNodes frozen : record.getFrozenNodesList()) {
+                    Quorum quorum = new Quorum(frozen.getNodesList(), 0);
+                    frozen.getGroupIdsList().forEach(groupId -> quorumsByGroupId.put(groupId, quorum));
+                }
             }
-        }
+        });
         Quorum knownNodes = new Quorum(
                 context.getNodeNames().stream().map(this::describeKnownNode).toList(), 0);
         lastConfirmedIds.forEach(groupId -> quorumsByGroupId.put(groupId, knownNodes));
+        List<Long> storedGroupIds = List.copyOf(quorumsByGroupId.keySet());
         quorumsByGroupId.keySet().retainAll(intactGroupIds);
         addReply(context.identity().name(), dataPlane.getDiskId(), Long.MAX_VALUE);
-        storeRecord();
+        storeRecords(storedGroupIds);
+        storeRecord(RECORD_KEY, ConfirmationRecord.newBuilder());
     }
 
     private KnownNode describeKnownNode(String node) {
@@ -118,7 +127,7 @@ final class ConfirmationQuorums {
         if (!unfrozenIds.isEmpty()) {
             Quorum quorum = new Quorum(nodes, pollNumber);
             unfrozenIds.forEach(groupId -> quorumsByGroupId.put(groupId, quorum));
-            storeRecord();
+            storeRecords(unfrozenIds);
         }
     }
 
@@ -176,14 +185,14 @@ final class ConfirmationQuorums {
     void markConfirmed(Collection<Long> groupIds) {
         if (confirmedGroupIds.addAll(groupIds)) {
             groupIds.forEach(quorumsByGroupId::remove);
-            storeRecord();
+            storeRecords(groupIds);
         }
     }
 
     /** The local replica has retired or been deleted. */
     void forgetGroup(long groupId) {
         if (confirmedGroupIds.remove(groupId) || quorumsByGroupId.remove(groupId) != null) {
-            storeRecord();
+            storeRecords(List.of(groupId));
         }
     }
 
@@ -201,12 +210,25 @@ final class ConfirmationQuorums {
         return List.copyOf(builders.values());
     }
 
-    /** The WAL orders this record before any gossip entry or replica that is stored later. */
-    private void storeRecord() {
+    /** The WAL orders the records of {@code groupIds} before any gossip entry or replica that is stored later. */
+    private void storeRecords(Collection<Long> groupIds) {
+        groupIds.stream()
+                .map(groupId -> groupId - Math.floorMod(groupId, GROUP_IDS_PER_RECORD))
+                .distinct()
+                .forEach(this::storeRange);
+    }
+
+    private void storeRange(long firstId) {
+        long lastId = firstId + GROUP_IDS_PER_RECORD - 1;
         ConfirmationRecord.Builder record = ConfirmationRecord.newBuilder()
-                .setFormatVersion(Formats.VERSION)
-                .addAllConfirmedGroupIds(confirmedGroupIds);
-        encodeFrozenNodes(quorumsByGroupId.keySet()).forEach(record::addFrozenNodes);
-        dataPlane.storeRecord(RECORD_KEY, record.build().toByteArray(), () -> {});
+                .addAllConfirmedGroupIds(confirmedGroupIds.subSet(firstId, true, lastId, true));
+        encodeFrozenNodes(quorumsByGroupId.subMap(firstId, true, lastId, true).keySet())
+                .forEach(record::addFrozenNodes);
+        storeRecord(RECORD_KEY + "/" + firstId, record);
+    }
+
+    private void storeRecord(String key, ConfirmationRecord.Builder record) {
+        dataPlane.storeRecord(
+                key, record.setFormatVersion(Formats.VERSION).build().toByteArray(), () -> {});
     }
 }

@@ -148,8 +148,8 @@ public final class GroupSuspensions {
 
     public void onGroupChanged(GroupDescriptor group) {
         if (group.deleted() && (tryForgetGroup(group.groupId()) || retiredGroupIds.remove(group.groupId()))) {
-            // The collection follows the deletion on the replica's loop, so no request reaches the replica in between.
-            dataPlane.collectReports(_ -> dataPlane.setSuspension(group.groupId(), null));
+            // The replica is deleted first, so no request reaches it without the suspension.
+            dataPlane.runAfterEarlierCalls(group.groupId(), () -> dataPlane.setSuspension(group.groupId(), null));
         }
         GroupDescriptor current = context.directory().findDescriptor(group.namespace());
         if (current != null) {

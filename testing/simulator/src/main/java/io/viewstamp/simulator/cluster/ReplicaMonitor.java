@@ -46,6 +46,8 @@ public final class ReplicaMonitor {
     private final Set<String> fullDiskNodes = new TreeSet<>();
     private final Set<String> nodesAllowedToExit = new TreeSet<>();
     private Consumer<String> onTransition = _ -> {};
+    private int processCount;
+
     private Consumer<String> onCommit = _ -> {};
     private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
 
@@ -320,7 +322,14 @@ public final class ReplicaMonitor {
     NodeObserver createObserver(SimulatedProcess process) {
         String node = process.getHost();
         Map<Long, Long> lastOpNumbersByGroup = new HashMap<>();
+        // A verified group gets every tick, which would hide a clock that stands still while the group sleeps.
+        boolean verifiesSleep = ++processCount % 2 == 0;
         return new NodeObserver() {
+            @Override
+            public boolean shouldVerifySleepingGroups() {
+                return verifiesSleep;
+            }
+
             @Override
             public void onCommandExecuted(long groupId, long opNumber, byte[] command) {
                 long previous = lastOpNumbersByGroup.getOrDefault(groupId, opNumber);

@@ -49,6 +49,8 @@ public final class ScriptedNode {
     private Supplier<DiskSpace> diskProbe = () -> DiskSpace.UNLIMITED;
     private int overloadedCount;
     private int largestCommandBytes;
+    private int startCount;
+    private long groupTickCount;
     private boolean checkpointDamaged;
     private boolean isExitExpected;
     private String exitMessage = "";
@@ -71,7 +73,19 @@ public final class ScriptedNode {
         SimulatedProcess started = new SimulatedProcess(cluster.scheduler, host, random.split());
         runtime = new SimulatedNodeRuntime(started, cluster.network, replicaLoopCount);
         runtime.setExitHandler(message -> onExit(started, message));
+        // A verified group gets every tick, which would hide a clock that stands still while the group sleeps.
+        boolean verifiesSleep = (host.hashCode() + startCount++) % 2 == 0;
         NodeObserver observer = new NodeObserver() {
+            @Override
+            public boolean shouldVerifySleepingGroups() {
+                return verifiesSleep;
+            }
+
+            @Override
+            public void onGroupTicked(long groupId) {
+                groupTickCount++;
+            }
+
             @Override
             public void onReplicaChanged(long groupId, ReplicaReport report) {
                 cluster.scheduler.printTrace("group " + groupId + " " + report);
@@ -155,6 +169,11 @@ public final class ScriptedNode {
     /** Counts the events of all groups and all runs. */
     public int countEvents(ProtocolEvent event) {
         return eventCounts.getOrDefault(event, 0);
+    }
+
+    /** Counts the ticks of groups that were awake, in all runs. */
+    public long getGroupTickCount() {
+        return groupTickCount;
     }
 
     /** Returns the size of the largest command that any run has executed. */

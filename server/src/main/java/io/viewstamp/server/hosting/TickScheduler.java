@@ -1,0 +1,111 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.server.serving.TickClock;
+import java.util.ArrayDeque;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides which groups of one loop get a tick. A group is <em>awake</em> from any event until a tick leaves it without
+ * immediate work. It then <em>sleeps</em>, at no cost, until its deadline or the next event. See
+ * journal/decisions/idle-groups.md.
+ */
+final class TickScheduler {
+    /**
+     * Bounds the time for which ticks occupy the loop when a failure or a restart wakes every group. The groups then take
+     * turns, and their protocol timeouts lengthen with the queue.
+     */
+    static final int MAX_TICKS_PER_PASS = 1024;
+
+    /** Covers the rounding of a delay to milliseconds. */
+    private static final long ROUNDING_MILLIS = 1;
+
+    /** Keeps all deadlines comparable by their difference. */
+    private static final long MAX_DELAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+    /** The schedule of one group. */
+    final class Entry {
+        private final long id = ++lastEntryId;
+        private final LongSupplier tick;
+        private boolean isAwake;
+        private boolean isCancelled;
+        private boolean hasDeadline;
+        private long deadlineNanos;
+
+        private Entry(LongSupplier tick) {
+            this.tick = tick;
+        }
+
+        void wake() {
+            if (!isAwake && !isCancelled) {
+                isAwake = true;
+                awakeEntries.add(this);
+            }
+        }
+
+        /** Returns true if the group sleeps, and its deadline is not within the rounding error of {@code nowNanos}. */
+        boolean isSleeping(long nowNanos) {
+            return !isAwake
+                    && (!hasDeadline || deadlineNanos - nowNanos > TimeUnit.MILLISECONDS.toNanos(2 * ROUNDING_MILLIS));
+        }
+
+        void cancel() {
+            isCancelled = true;
+            clearDeadline();
+        }
+
+        private void clearDeadline() {
+            if (hasDeadline) {
+                hasDeadline = false;
+                entriesByDeadline.remove(this);
+            }
+        }
+
+        private void runTick(long nowNanos) {
+            clearDeadline();
+            // The group is still awake here, so the calls of its own tick are no events.
+            long delayMillis = tick.getAsLong();
+            isAwake = false;
+            if (delayMillis <= TickClock.INTERVAL_MILLIS) {
+                wake();
+            } else if (delayMillis != Long.MAX_VALUE && !isCancelled) {
+                hasDeadline = true;
+                deadlineNanos = nowNanos
+                        + TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_DELAY_MILLIS) - ROUNDING_MILLIS);
+                entriesByDeadline.add(this);
+            }
+        }
+    }
+
+    private final ArrayDeque<Entry> awakeEntries = new ArrayDeque<>();
+    private final TreeSet<Entry> entriesByDeadline = new TreeSet<>((first, second) -> Long.signum(
+            first.deadlineNanos == second.deadlineNanos
+                    ? first.id - second.id
+                    : first.deadlineNanos - second.deadlineNanos));
+    private long lastEntryId;
+
+    /**
+     * Adds a sleeping group.
+     *
+     * @param tick runs a tick, and returns the milliseconds until the next one is needed, or {@link Long#MAX_VALUE}
+     */
+    Entry addEntry(LongSupplier tick) {
+        return new Entry(tick);
+    }
+
+    /** Runs at most one tick of each group that is awake or has reached its deadline. */
+    void runPass(long nowNanos) {
+        while (!entriesByDeadline.isEmpty() && nowNanos - entriesByDeadline.first().deadlineNanos >= 0) {
+            Entry due = entriesByDeadline.first();
+            due.clearDeadline();
+            due.wake();
+        }
+        for (int count = Math.min(awakeEntries.size(), MAX_TICKS_PER_PASS); count > 0; count--) {
+            Entry entry = awakeEntries.remove();
+            if (!entry.isCancelled) {
+                entry.runTick(nowNanos);
+            }
+        }
+    }
+}
