@@ -42,12 +42,14 @@ class HistoryBudgetTest {
         AtomicLong nodeBytes = new AtomicLong();
         HistoryBudget first = new HistoryBudget(2 * MEGABYTE, 2, nodeBytes, NamespaceOptions.DEFAULT);
         HistoryBudget second = new HistoryBudget(2 * MEGABYTE, 2, nodeBytes, NamespaceOptions.DEFAULT);
-        first.createShare().setHistoryBytes(90 * MEGABYTE);
+        HistoryBudget.Share share = first.createShare();
+        share.setHistoryBytes(90 * MEGABYTE);
         first.updateLimits(100 * MEGABYTE);
         assertThat(first.getLimits().pinnedBytes()).isEqualTo(100 * MEGABYTE);
 
         second.createShare().setHistoryBytes(30 * MEGABYTE);
         second.updateLimits(100 * MEGABYTE);
+        share.setHistoryBytes(90 * MEGABYTE);
         first.updateLimits(100 * MEGABYTE);
         assertThat(second.getLimits().pinnedBytes()).isEqualTo(50 * MEGABYTE);
         assertThat(first.getLimits().pinnedBytes()).isEqualTo(70 * MEGABYTE);

@@ -41,7 +41,7 @@ final class ForcedRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
 
     /** Longer than a view change, so that a group is not replaced in the middle of a failover. */
-    private static final long SERVING_CHECK_MILLIS = 3_000;
+    static final long SERVING_CHECK_MILLIS = 3_000;
 
     private static final long PAGE_TIMEOUT_MILLIS = 20_000;
 

@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
     private final Map<String, Port> portsByHost = new HashMap<>();
     private final Map<String, PacketQueue> packetQueuesByHost = new HashMap<>();
     private final Set<String> poweredOffHosts = new HashSet<>();
+    private long sentBytes;
 
     private record Port(List<SimulatedLoop> loops, Function<EventLoop, ConnectionHandler> handlerFactory) {}
 
@@ -37,11 +38,14 @@ public final class SimulatedNetwork {
         private long extraLatencyNanos;
         private long nanosPerByte;
 
-        long getTransmissionNanos(List<byte[]> frames) {
-            return nanosPerByte == 0
-                    ? 0
-                    : nanosPerByte
-                            * frames.stream().mapToLong(frame -> frame.length).sum();
+        /** Counts the bytes of {@code frames}, and returns the time that they take. */
+long transmitFrames(List<byte[]> frames) {
+            long byteCount = 0;
+            for (byte[] frame : frames) {
+                byteCount += frame.length;
+            }
+            sentBytes += byteCount;
+            return nanosPerByte * byteCount;
         }
 
         long getBlockedNanos() {
@@ -68,6 +72,11 @@ public final class SimulatedNetwork {
 
     public static String getAddress(String host) {
         return host + ":7000";
+    }
+
+    /** Returns the size of all frames so far. */
+    public long getSentBytes() {
+        return sentBytes;
     }
 
     public void blockLink(String source, String target, long durationNanos) {

@@ -170,7 +170,7 @@ final class Socket implements Connection {
     private void addSegment(long queueDelayNanos, List<byte[]> frames, boolean last) {
         long nowNanos = scheduler.getNowNanos();
         long startNanos = Math.max(transmissionEndNanos, nowNanos);
-        transmissionEndNanos = startNanos + link.getTransmissionNanos(frames);
+        transmissionEndNanos = startNanos + link.transmitFrames(frames);
         for (long partNanos = startNanos + PART_NANOS; partNanos < transmissionEndNanos; partNanos += PART_NANOS) {
             scheduler.schedule(partNanos - nowNanos, getPeer()::receivePartialFrame);
         }

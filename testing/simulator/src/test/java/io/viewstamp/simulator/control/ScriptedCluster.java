@@ -303,7 +303,7 @@ public final class ScriptedCluster {
         return response;
     }
 
-    ClusterStatus getStatus(String node) {
+    public ClusterStatus getStatus(String node) {
         return run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
                 .getStatus();
     }

@@ -1,0 +1,109 @@
+package io.viewstamp.simulator.failures;
+
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.FailureCode;
+import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.Leadership;
+import io.viewstamp.testkit.status.Groups;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.simulator.control.Requests;
+import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.statemachine.NamespaceOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A group without work gets no tick, and sends and writes nothing. Its timers still elapse. */
+class IdleGroupTest extends ScriptedFailureTest {
+    private static final int NAMESPACE_COUNT = 200;
+    private static final long MINUTE_MILLIS = 60_000;
+
+    private void createNamespaces() { IntStream.range(0, NAMESPACE_COUNT).forEach(index -> cluster.run("n1", Requests.create("ns" + index)));
+    }
+
+    private long getTickCount() {
+        return cluster.getNodeNames().stream()
+                .mapToLong(node -> cluster.getNode(node).getGroupTickCount())
+                .sum();
+    }
+
+    private long countTicksInAMinute() {
+        long initialCount = getTickCount();
+        cluster.runForMillis(MINUTE_MILLIS);
+        return getTickCount() - initialCount;
+    }
+
+    private long countBytesSentInAMinute() {
+        long initialBytes = cluster.network.getSentBytes();
+        cluster.runForMillis(MINUTE_MILLIS);
+        return cluster.network.getSentBytes() - initialBytes;
+    }
+
+    private List<NamespaceStatus> listNamespaces(String node) {
+        return cluster.getStatus(node).getNamespacesList();
+    }
+
+    @Test
+    void idleNamespacesGetNoTicksAndAddNoMessages() {
+        cluster = ScriptedCluster.startInitialized(3, seed);
+        cluster.runForMillis(MINUTE_MILLIS);
+        long baseBytes = countBytesSentInAMinute();
+
+        createNamespaces();
+        cluster.runForMillis(MINUTE_MILLIS);
+
+        assertThat(countTicksInAMinute()).isZero();
+        assertThat(countBytesSentInAMinute()).isLessThan(baseBytes * 3 / 2);
+    }
+
+    @Test
+    void groupsSleepWhileAMemberIsDownAndAfterItsReturn() {
+        cluster = ScriptedCluster.startInitialized(3, seed);
+        createNamespaces();
+        cluster.runForMillis(MINUTE_MILLIS);
+
+        cluster.getNode("n2").kill();
+        cluster.runForMillis(2_000);
+        assertThat(listNamespaces("n1")).hasSize(NAMESPACE_COUNT + 1).allMatch(NamespaceStatus::getServing);
+        cluster.runForMillis(MINUTE_MILLIS);
+        assertThat(countTicksInAMinute()).isZero();
+
+        cluster.getNode("n2").start();
+        cluster.runForMillis(MINUTE_MILLIS);
+        assertThat(listNamespaces("n1")).allMatch(Groups::isHealthy);
+        assertThat(countTicksInAMinute()).isZero();
+    }
+
+    @Test
+    void renewingSessionCostsAFewTicksPerRenewal() {
+        startCluster();
+        Leadership leadership = client.await(client.await(client.namespace.openSessionAsync(Duration.ofSeconds(12)))
+                .campaignAsync("owner", ""));
+        cluster.runForMillis(MINUTE_MILLIS);
+
+        // Each of 15 renewals and 20 probes wakes three members, the primary up to three times. Without sleep: 9,000.
+        assertThat(countTicksInAMinute()).isLessThan(35 * 5 + 60 * 5);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    private FailureCode readAtRevision(long revision) {
+        Request.Builder request = Requests.get("key").setGroupId(cluster.getStatus("n1", NAMESPACE).getGroupId());
+        request.getRangeBuilder().setRevision(revision);
+        return cluster.await(cluster.send(primary, request)).getFailure().getCode();
+    }
+
+    @Test
+    void historyOfASleepingGroupExpiresAtItsMaximumAge() {
+        startCluster();
+        long revision = client.put("key", "old");
+        client.put("key", "new");
+
+        cluster.runForMillis(NamespaceOptions.DEFAULT.maxHistoryAgeMillis() - 10_000);
+        assertThat(readAtRevision(revision)).isNotEqualTo(FailureCode.COMPACTED);
+        cluster.runForMillis(20_000);
+        assertThat(readAtRevision(revision)).isEqualTo(FailureCode.COMPACTED);
+    }
+}
