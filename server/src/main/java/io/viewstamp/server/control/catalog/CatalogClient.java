@@ -219,9 +219,10 @@ public final class CatalogClient {
             Call.Builder call = Call.newBuilder()
                     .setCatalogRequest(CatalogRequest.newBuilder()
                             .setRequest(request.toBuilder().setTimeoutMillis((int) primaryTimeoutMillis)));
-            // A call that times out makes the outcome unknown, so it must outlast the check with which a recovery begins.
-            long timeoutMillis =
-                    NodeRpc.UPDATE_TIMEOUT_MILLIS + (request.hasForceRecovery() ? ForcedRecovery.SERVING_CHECK_MILLIS : 0);
+            // A call that times out makes the outcome unknown, so it must outlast the check with which a recovery
+            // begins.
+            long timeoutMillis = NodeRpc.UPDATE_TIMEOUT_MILLIS
+                    + (request.hasForceRecovery() ? ForcedRecovery.SERVING_CHECK_MILLIS : 0);
             CompletableFuture<Reply> reply = context.rpc().call(node, call, Math.min(remainingMillis, timeoutMillis));
             return Futures.recover(reply, failure -> {
                 outcomeUnknown |= failure.getCode() == FailureCode.OUTCOME_UNKNOWN;

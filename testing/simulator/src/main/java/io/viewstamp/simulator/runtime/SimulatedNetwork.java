@@ -39,7 +39,7 @@ public final class SimulatedNetwork {
         private long nanosPerByte;
 
         /** Counts the bytes of {@code frames}, and returns the time that they take. */
-long transmitFrames(List<byte[]> frames) {
+        long transmitFrames(List<byte[]> frames) {
             long byteCount = 0;
             for (byte[] frame : frames) {
                 byteCount += frame.length;

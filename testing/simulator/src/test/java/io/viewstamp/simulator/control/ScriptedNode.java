@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.control;
 
+import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
@@ -83,7 +84,7 @@ public final class ScriptedNode {
 
             @Override
             public void onGroupTicked(long groupId) {
-                groupTickCount++;
+                groupTickCount += ControlPlane.isCatalogGroup(groupId) ? 0 : 1;
             }
 
             @Override
@@ -171,7 +172,7 @@ public final class ScriptedNode {
         return eventCounts.getOrDefault(event, 0);
     }
 
-    /** Counts the ticks of groups that were awake, in all runs. */
+    /** Counts the ticks of namespaces that were awake, in all runs. The catalog has work after each creation. */
     public long getGroupTickCount() {
         return groupTickCount;
     }

@@ -1,16 +1,16 @@
 package io.viewstamp.simulator.failures;
 
-import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.FailureCode;
 import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.Leadership;
-import io.viewstamp.testkit.status.Groups;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.testkit.status.Groups;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +21,8 @@ class IdleGroupTest extends ScriptedFailureTest {
     private static final int NAMESPACE_COUNT = 200;
     private static final long MINUTE_MILLIS = 60_000;
 
-    private void createNamespaces() { IntStream.range(0, NAMESPACE_COUNT).forEach(index -> cluster.run("n1", Requests.create("ns" + index)));
+    private void createNamespaces() {
+        IntStream.range(0, NAMESPACE_COUNT).forEach(index -> cluster.run("n1", Requests.create("ns" + index)));
     }
 
     private long getTickCount() {
@@ -90,7 +91,8 @@ class IdleGroupTest extends ScriptedFailureTest {
     }
 
     private FailureCode readAtRevision(long revision) {
-        Request.Builder request = Requests.get("key").setGroupId(cluster.getStatus("n1", NAMESPACE).getGroupId());
+        Request.Builder request = Requests.get("key")
+                .setGroupId(cluster.getStatus("n1", NAMESPACE).getGroupId());
         request.getRangeBuilder().setRevision(revision);
         return cluster.await(cluster.send(primary, request)).getFailure().getCode();
     }
