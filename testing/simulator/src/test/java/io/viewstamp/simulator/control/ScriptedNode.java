@@ -1,10 +1,10 @@
 package io.viewstamp.simulator.control;
 
-import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
+import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
