@@ -96,6 +96,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 ## Speed
 
+- [Continuous backups](decisions/continuous-backup.md)
 - [Flat requests and batched gets](decisions/flat-requests.md)
 - [Peer connections](decisions/peer-connections.md)
 - [The request path and overload](decisions/request-path.md)

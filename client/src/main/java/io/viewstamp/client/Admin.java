@@ -7,6 +7,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.NodeName;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
@@ -143,9 +144,25 @@ public interface Admin {
      */
     Route forceRecovery(String namespace, @Nullable LockWait lockWait);
 
-    /** Writes all keys except ephemeral ones, read at one revision. Blocks; flushes but does not close {@code output}. */
-    BackupProgress backupNamespace(String namespace, OutputStream output, Consumer<BackupProgress> progress)
-            throws IOException;
+    long getClusterId();
+
+    /** Returns the quota, and what operators have configured in the shard sets. */
+    NamespaceSettings getSettings(String namespace);
+
+    /** As {@link #backupNamespace(String, long, OutputStream, Consumer)} at the current revision. */
+    default BackupProgress backupNamespace(String namespace, OutputStream output, Consumer<BackupProgress> progress)
+            throws IOException {
+        return backupNamespace(namespace, 0, output, progress);
+    }
+
+    /**
+     * Writes the current settings, and all keys of {@code revision} except ephemeral ones. Blocks; flushes but does not close
+     * {@code output}.
+     *
+     * @param revision 0 for the current one
+     */
+    BackupProgress backupNamespace(
+            String namespace, long revision, OutputStream output, Consumer<BackupProgress> progress) throws IOException;
 
     /** As {@link #backupNamespace}, for a replica that {@code node} has set aside after a forced recovery. */
     BackupProgress exportSetAsideReplica(

@@ -147,8 +147,8 @@ class BackupTest {
     @Test
     void unknownVersionIsNamed() throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        bytes[11] = 3;
+        bytes[11] = 4;
         Files.write(file, bytes);
-        assertThatThrownBy(this::restoreBackup).hasMessageContaining("format version 3, expected 1 to 2");
+        assertThatThrownBy(this::restoreBackup).hasMessageContaining("format version 4, expected 1 to 3");
     }
 }

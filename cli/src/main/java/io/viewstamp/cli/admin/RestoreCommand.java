@@ -1,5 +1,8 @@
 package io.viewstamp.cli.admin;
 
+import io.viewstamp.cli.backup.HistoryDirectory;
+import io.viewstamp.cli.backup.HistoryReader;
+import io.viewstamp.cli.backup.HistoryReader.RestorePoint;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
@@ -21,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +49,9 @@ public final class RestoreCommand extends TransferCommand {
     boolean skipExisting;
 
     @Mixin
+    RestorePointOptions restorePoint = new RestorePointOptions();
+
+    @Mixin
     LockWaitOption lockWait = new LockWaitOption();
 
     @Option(
@@ -60,14 +67,70 @@ public final class RestoreCommand extends TransferCommand {
         if (skipExisting && !allNamespaces) {
             throw CommandException.ofUsage("--skip-existing needs --all");
         }
+        restorePoint.validate(allNamespaces);
         try {
-            Map<String, Path> filesByNamespace = allNamespaces ? verifyAll(client) : findSingleFile();
-            restoreFiles(client, filesByNamespace);
+            SortedMap<String, HistoryDirectory> histories =
+                    Files.isDirectory(file) ? HistoryDirectory.listHistories(file) : new TreeMap<>();
+            if (!histories.isEmpty()) {
+                restoreHistories(client, histories);
+            } else if (restorePoint.isPresent()) {
+                throw CommandException.ofUsage(
+                        "FILE " + file + " is no directory of backup --follow, which --at-revision and --at-time need");
+            } else {
+                restoreFiles(client, allNamespaces ? verifyAll(client, file) : findSingleFile());
+            }
         } catch (IOException e) {
             throw CommandException.ofFile("read", file, e);
         }
         getTerminal().printDiagnostic("writes after the backup are lost, and sessions and grants are not restored");
         return ExitCode.SUCCESS;
+    }
+
+    /** Turns each history into an ordinary backup first, so that a gap or damage is refused before any namespace is created. */
+    private void restoreHistories(ViewstampClient client, SortedMap<String, HistoryDirectory> histories)
+            throws IOException {
+        try (PartialDirectory backups =
+                new PartialDirectory(Path.of(System.getProperty("java.io.tmpdir")), "viewstamp-restore")) {
+            for (Map.Entry<String, HistoryDirectory> history :
+                    (allNamespaces ? histories : selectHistory(histories)).entrySet()) {
+                writeBackup(
+                        history.getKey(),
+                        history.getValue(),
+                        backups.getPath().resolve(history.getKey() + FILE_SUFFIX));
+            }
+            restoreFiles(
+                    client,
+                    allNamespaces
+                            ? verifyAll(client, backups.getPath())
+                            : Map.of(getNamespaceName(), backups.getPath().resolve(getNamespaceName() + FILE_SUFFIX)));
+        }
+    }
+
+    private Map<String, HistoryDirectory> selectHistory(SortedMap<String, HistoryDirectory> histories) {
+        HistoryDirectory history =
+                histories.size() == 1 ? histories.firstEntry().getValue() : histories.get(getNamespaceName());
+        if (history == null) {
+            throw CommandException.ofUsage("FILE " + file + " has no namespace " + getNamespaceName()
+                    + "; to restore one under that name, pass its directory, such as "
+                    + histories.firstEntry().getValue().path());
+        }
+        return Map.of(getNamespaceName(), history);
+    }
+
+    private void writeBackup(String namespace, HistoryDirectory history, Path backup) throws IOException {
+        HistoryReader reader = new HistoryReader(history);
+        Optional<RestorePoint> point =
+                restorePoint.findPoint(reader).filter(found -> !(allNamespaces && found.isDeleted()));
+        if (point.isPresent()) {
+            reader.writeBackup(point.get(), backup);
+            getTerminal()
+                    .printDiagnostic("read revision " + point.get().revision() + " of "
+                            + point.get().time() + " from " + history.path());
+        } else if (allNamespaces) {
+            getTerminal().printDiagnostic("skipped namespace " + namespace + ", which did not exist at that time");
+        } else {
+            throw CommandException.ofUsage("the namespace of " + history.path() + " did not exist at that time");
+        }
     }
 
     private void restoreFiles(ViewstampClient client, Map<String, Path> filesByNamespace) throws IOException {
@@ -115,10 +178,10 @@ public final class RestoreCommand extends TransferCommand {
      * Refuses a damaged file, an existing name or a too short lock wait before any namespace is created. Returns the largest backup first, because
      * small namespaces spread over all nodes and can leave none with room for it.
      */
-    private Map<String, Path> verifyAll(ViewstampClient client) throws IOException {
+    private Map<String, Path> verifyAll(ViewstampClient client, Path directory) throws IOException {
         Admin admin = client.getAdmin();
         Map<String, Long> sizesByNamespace = new TreeMap<>();
-        try (DirectoryStream<Path> backups = Files.newDirectoryStream(file, "*" + FILE_SUFFIX)) {
+        try (DirectoryStream<Path> backups = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
             for (Path backup : backups) {
                 BackupProgress total = admin.verifyBackup(backup);
                 String fileName = backup.getFileName().toString();
@@ -130,7 +193,8 @@ public final class RestoreCommand extends TransferCommand {
         Map<String, Path> filesByNamespace = new LinkedHashMap<>();
         sizesByNamespace.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .forEachOrdered(size -> filesByNamespace.put(size.getKey(), file.resolve(size.getKey() + FILE_SUFFIX)));
+                .forEachOrdered(
+                        size -> filesByNamespace.put(size.getKey(), directory.resolve(size.getKey() + FILE_SUFFIX)));
         if (filesByNamespace.isEmpty()) {
             throw CommandException.ofUsage("FILE " + file + " contains no NAME" + FILE_SUFFIX);
         }

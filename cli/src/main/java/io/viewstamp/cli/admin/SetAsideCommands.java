@@ -1,6 +1,7 @@
 package io.viewstamp.cli.admin;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.viewstamp.cli.backup.BackupFiles;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;

@@ -7,6 +7,13 @@ import io.viewstamp.protocol.HostAndPort;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.TemporalAccessor;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -27,6 +34,7 @@ public final class Parsers {
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .registerConverter(Duration.class, Durations::parse)
+                .registerConverter(Instant.class, Parsers::parseTime)
                 .registerConverter(Path.class, toConverter(Parsers::parsePath))
                 .registerConverter(HostAndPort.class, toConverter(text -> HostAndPort.parse(text.strip())))
                 .registerConverter(EtcdAddress.class, toConverter(EtcdAddress::parse))
@@ -57,6 +65,17 @@ public final class Parsers {
                     + "' exists; to use that, write '" + literal.toAbsolutePath() + "/'");
         }
         return path;
+    }
+
+    /** Accepts RFC 3339, also with a space for the T, and without the seconds or the offset. */
+    static Instant parseTime(String text) {
+        try {
+            TemporalAccessor time = DateTimeFormatter.ISO_DATE_TIME.parseBest(
+                    text.strip().replace(' ', 'T'), ZonedDateTime::from, LocalDateTime::from);
+            return Instant.from(time instanceof LocalDateTime local ? local.atZone(ZoneId.systemDefault()) : time);
+        } catch (DateTimeParseException _) {
+            throw new TypeConversionException("'" + text + "' is not a time such as 2027-01-07T12:00:00Z");
+        }
     }
 
     private static FencingToken parseFence(String text) {

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceSettings;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -30,33 +31,35 @@ import java.util.zip.CheckedOutputStream;
  * The backup format. Numbers are big-endian.
  *
  * <pre>
- * header   "VSBACKUP", version (4 bytes), revision (8), length (2), BackupSource, checksum (4)
+ * header   "VSBACKUP", version (4 bytes), revision (8), length (2), BackupSource, length (4), NamespaceSettings, checksum (4)
  * block    length (4), ImportRequest, checksum (4); repeated
  * trailer  length 0 (4), checksum (4)
  * </pre>
  *
  * Each checksum is the CRC-32C of all data before it except earlier checksums, so it also detects a missing, repeated
- * or reordered block. The header of version 1 has no length and no BackupSource.
+ * or reordered block. The header of version 1 ends after the revision, and that of version 2 after the BackupSource.
  */
-final class BackupFile {
+public final class BackupFile {
     private static final long MAGIC =
             ByteBuffer.wrap("VSBACKUP".getBytes(StandardCharsets.US_ASCII)).getLong();
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     /** A block ends with the entry that takes it to this size. */
     private static final int TARGET_BLOCK_BYTES = 256 * 1024;
 
     private static final int MAX_BLOCK_BYTES = TARGET_BLOCK_BYTES + Limits.MAX_REQUEST_BYTES;
 
+    private static final int MAX_SETTINGS_BYTES = 64 << 20;
+
     /** Bounds the framing of an entry inside a block. */
     private static final int ENTRY_FRAMING_BYTES = 8;
 
-    record Summary(BackupSource source, BackupProgress total) {}
+    public record Summary(BackupSource source, NamespaceSettings settings, BackupProgress total) {}
 
     private BackupFile() {}
 
     /** Verifies {@code file} while it passes each block, and the progress including it, to {@code consumer}. */
-    static Summary readBlocks(Path file, BiConsumer<ImportRequest, BackupProgress> consumer) throws IOException {
+    public static Summary readBlocks(Path file, BiConsumer<ImportRequest, BackupProgress> consumer) throws IOException {
         try (DataInputStream unchecked = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             CRC32C checksum = new CRC32C();
             DataInputStream input = new DataInputStream(new CheckedInputStream(unchecked, checksum));
@@ -69,6 +72,13 @@ final class BackupFile {
             BackupProgress progress = new BackupProgress(input.readLong(), 0, 0);
             byte[] source = new byte[version == 1 ? 0 : input.readUnsignedShort()];
             input.readFully(source);
+            int settingsBytes = version < 3 ? 0 : input.readInt();
+            require(
+                    settingsBytes >= 0 && settingsBytes <= MAX_SETTINGS_BYTES,
+                    file,
+                    "has the invalid settings length " + settingsBytes);
+            byte[] settings = new byte[settingsBytes];
+            input.readFully(settings);
             require(unchecked.readInt() == (int) checksum.getValue(), file, "has a checksum mismatch in its header");
             while (true) {
                 int blockBytes = input.readInt();
@@ -84,7 +94,7 @@ final class BackupFile {
                         "has a checksum mismatch after " + progress.keyCount() + " keys");
                 if (blockBytes == 0) {
                     require(unchecked.read() < 0, file, "has data after its trailer");
-                    return new Summary(BackupSource.parseFrom(source), progress);
+                    return new Summary(BackupSource.parseFrom(source), NamespaceSettings.parseFrom(settings), progress);
                 }
                 for (ImportRequest part : splitBlock(ImportRequest.parseFrom(bytes))) {
                     for (KeyValue keyValue : part.getKeyValuesList()) {
@@ -133,7 +143,7 @@ final class BackupFile {
     }
 
     /** Writes one backup. Not thread-safe. */
-    static final class Writer {
+    public static final class Writer {
         private final CRC32C checksum = new CRC32C();
         private final DataOutputStream unchecked;
         private final DataOutputStream output;
@@ -141,7 +151,8 @@ final class BackupFile {
         private int blockBytes;
         private BackupProgress progress;
 
-        Writer(OutputStream stream, long revision, BackupSource source) throws IOException {
+        public Writer(OutputStream stream, long revision, BackupSource source, NamespaceSettings settings)
+                throws IOException {
             unchecked = new DataOutputStream(new BufferedOutputStream(stream));
             output = new DataOutputStream(new CheckedOutputStream(unchecked, checksum));
             progress = new BackupProgress(revision, 0, 0);
@@ -150,6 +161,8 @@ final class BackupFile {
             output.writeLong(revision);
             output.writeShort(source.getSerializedSize());
             output.write(source.toByteArray());
+            output.writeInt(settings.getSerializedSize());
+            settings.writeTo(output);
             unchecked.writeInt((int) checksum.getValue());
         }
 
@@ -167,7 +180,7 @@ final class BackupFile {
                     .build());
         }
 
-        void writeKeyValue(KeyValue keyValue) throws IOException {
+        public void writeKeyValue(KeyValue keyValue) throws IOException {
             block.addKeyValues(keyValue);
             blockBytes += keyValue.getSerializedSize() + ENTRY_FRAMING_BYTES;
             progress = addEntry(progress, keyValue);
@@ -176,7 +189,7 @@ final class BackupFile {
             }
         }
 
-        BackupProgress finish() throws IOException {
+        public BackupProgress finish() throws IOException {
             if (blockBytes > 0) {
                 writeBlock();
             }

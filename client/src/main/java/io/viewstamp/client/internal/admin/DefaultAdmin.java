@@ -37,6 +37,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Route;
@@ -195,13 +196,15 @@ public final class DefaultAdmin implements Admin {
     }
 
     @Override
-    public BackupProgress backupNamespace(String name, OutputStream output, Consumer<BackupProgress> progress)
-            throws IOException {
+    public BackupProgress backupNamespace(
+            String name, long revision, OutputStream output, Consumer<BackupProgress> progress) throws IOException {
         Namespace namespace = getNamespace(name);
         BackupSource source = describeSource(namespace);
-        Page page = namespace.getRange(KeyRange.all(), BACKUP_PAGE_KEY_COUNT);
+        NamespaceSettings settings = getSettings(name);
+        Page page = (revision == 0 ? namespace : namespace.atRevision(revision))
+                .getRange(KeyRange.all(), BACKUP_PAGE_KEY_COUNT);
         Namespace snapshot = namespace.atRevision(page.revision());
-        BackupFile.Writer writer = new BackupFile.Writer(output, page.revision(), source);
+        BackupFile.Writer writer = new BackupFile.Writer(output, page.revision(), source, settings);
         while (true) {
             for (Entry entry : page.entries()) {
                 if (entry.sessionId() == 0) {
@@ -217,10 +220,24 @@ public final class DefaultAdmin implements Admin {
         }
     }
 
+    @Override
+    public long getClusterId() {
+        return getLocalStatus().getClusterId();
+    }
+
+    @Override
+    public NamespaceSettings getSettings(String name) {
+        Namespace namespace = getNamespace(name);
+        NamespaceInfo info = namespace.getInfo();
+        return NamespaceSettings.newBuilder()
+                .setQuotaBytes(info.getQuotaBytes())
+                .build();
+    }
+
     private BackupSource describeSource(Namespace namespace) {
         NamespaceInfo info = namespace.getInfo();
         return BackupSource.newBuilder()
-                .setClusterId(getLocalStatus().getClusterId())
+                .setClusterId(getClusterId())
                 .setNamespace(namespace.getName())
                 .setGroupId(info.getGroupId())
                 .setLongestTtlMillis(info.getLongestTtlMillis())
@@ -235,7 +252,8 @@ public final class DefaultAdmin implements Admin {
                 .setExportId(ThreadLocalRandom.current().nextLong());
         ExportedPage page =
                 call(AdminRequest.newBuilder().setExportReplica(request)).getExportedPage();
-        BackupFile.Writer writer = new BackupFile.Writer(output, page.getRevision(), page.getSource());
+        BackupFile.Writer writer = new BackupFile.Writer(
+                output, page.getRevision(), page.getSource(), NamespaceSettings.getDefaultInstance());
         while (page.getKeys().getKeyValuesCount() > 0) {
             for (KeyValue keyValue : page.getKeys().getKeyValuesList()) {
                 writer.writeKeyValue(keyValue);
@@ -278,13 +296,10 @@ public final class DefaultAdmin implements Admin {
             checkLockWait(file, verified.source(), lockWait);
         }
         progress.accept(new BackupProgress(total.revision(), 0, 0));
-        // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and
-        // growth.
-        long requiredBytes = 2 * total.byteCount() + 256 * total.keyCount();
         long groupId = createNamespace(CreateNamespaceRequest.newBuilder()
                         .setNamespace(name)
                         .setReplicaCount(replicaCount)
-                        .setQuotaBytes(requiredBytes > Limits.DEFAULT_QUOTA_BYTES ? requiredBytes : 0)
+                        .setQuotaBytes(chooseQuotaBytes(verified))
                         .setRestore(true)
                         .setRestoredKeyCount(total.keyCount())
                         .setRestoredBytes(total.byteCount())
@@ -305,6 +320,16 @@ public final class DefaultAdmin implements Admin {
             throw e;
         }
         return total;
+    }
+
+    /** Returns 0 for the default. A backup without a quota that nearly fills the default gets a margin for overhead and growth. */
+    private static long chooseQuotaBytes(BackupFile.Summary backup) {
+        if (backup.settings().getQuotaBytes() != 0) {
+            return backup.settings().getQuotaBytes();
+        }
+        long requiredBytes =
+                2 * backup.total().byteCount() + 256 * backup.total().keyCount();
+        return requiredBytes > Limits.DEFAULT_QUOTA_BYTES ? requiredBytes : 0;
     }
 
     /** A node that has not joined would report only itself, and no cluster id. */

@@ -1,7 +1,6 @@
-package io.viewstamp.cli.admin;
+package io.viewstamp.cli.backup;
 
 import io.viewstamp.cli.command.CommandException;
-import io.viewstamp.client.BackupProgress;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,42 +10,57 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
 /** Writes backups so that a path holds either its earlier content or a complete, durable backup. */
-final class BackupFiles {
-    interface Source {
-        BackupProgress writeTo(OutputStream output) throws IOException;
+public final class BackupFiles {
+    static final String PARTIAL_SUFFIX = ".partial";
+
+    /** Writes a file's content, and flushes {@code output}. */
+    public interface Source<T> {
+        T writeTo(OutputStream output) throws IOException;
     }
 
     private BackupFiles() {}
 
-    static BackupProgress replaceFile(Path file, Source source) throws IOException {
+    public static <T> T replaceFile(Path file, Source<T> source) throws IOException {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw CommandException.ofUsage("FILE " + file + " is not a regular file");
         }
         Path target = Files.exists(file) ? file.toRealPath() : file;
-        Path partial = Files.createTempFile(getParent(target), target.getFileName() + ".", ".partial");
+        Path partial = Files.createTempFile(getParent(target), target.getFileName() + ".", PARTIAL_SUFFIX);
         // Covers SIGINT and SIGTERM, which skip the finally block.
         partial.toFile().deleteOnExit();
         try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-            BackupProgress total = source.writeTo(new BufferedOutputStream(Channels.newOutputStream(channel)));
+            T result = source.writeTo(new BufferedOutputStream(Channels.newOutputStream(channel)));
             channel.force(true);
             moveDurably(partial, target);
-            return total;
+            return result;
         } finally {
             Files.deleteIfExists(partial);
         }
     }
 
-    static void moveDurably(Path source, Path target) throws IOException {
+    public static void moveDurably(Path source, Path target) throws IOException {
         try (FileChannel directoryChannel = FileChannel.open(getParent(target))) {
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
             directoryChannel.force(true);
         }
     }
 
-    static Path getParent(Path path) {
+    /** Creates {@code directory} durably, with access for its owner alone, unless it exists. */
+    static void createPrivateDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectory(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            try (FileChannel parent = FileChannel.open(getParent(directory))) {
+                parent.force(true);
+            }
+        }
+    }
+
+    public static Path getParent(Path path) {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 }
