@@ -14,6 +14,12 @@ class ImportRequest(_message.Message):
     key_values: _containers.RepeatedCompositeFieldContainer[_keys_pb2.KeyValue]
     def __init__(self, key_values: _Optional[_Iterable[_Union[_keys_pb2.KeyValue, _Mapping]]] = ...) -> None: ...
 
+class NamespaceSettings(_message.Message):
+    __slots__ = ("quota_bytes",)
+    QUOTA_BYTES_FIELD_NUMBER: _ClassVar[int]
+    quota_bytes: int
+    def __init__(self, quota_bytes: _Optional[int] = ...) -> None: ...
+
 class ActivateRequest(_message.Message):
     __slots__ = ("start_revision", "grant_delay_millis", "quota_bytes", "lock_delay_millis", "lock_wait")
     START_REVISION_FIELD_NUMBER: _ClassVar[int]
