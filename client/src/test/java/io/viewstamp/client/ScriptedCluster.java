@@ -204,8 +204,11 @@ final class ScriptedCluster implements Transport {
         }
 
         void announceRoute(Route newRoute) {
-            links.forEach(link ->
-                    link.deliver(Response.newBuilder().setRouteChange(newRoute).build()));
+            sendNotice(Response.newBuilder().setRouteChange(newRoute));
+        }
+
+        void sendNotice(Response.Builder notice) {
+            links.forEach(link -> link.deliver(notice.build()));
             loop.runDueTasks();
         }
 

@@ -74,10 +74,17 @@ class SpreadTest extends ScriptedTest {
                 }
                 getValue(read);
             }
-            confirmWatches();
-            loop.advanceMillis(1000);
+            advanceOneSecond();
         }
         return readNodes;
+    }
+
+    /** Confirms each reopened watch before it is late. */
+    private void advanceOneSecond() {
+        for (int step = 0; step < 10; step++) {
+            confirmWatches();
+            loop.advanceMillis(100);
+        }
     }
 
     @Test
@@ -89,6 +96,45 @@ class SpreadTest extends ScriptedTest {
                 .containsExactlyInAnyOrderElementsOf(
                         preferredNodes.stream().filter(node -> !node.equals(a)).toList());
         assertThat(nodes.stream().mapToInt(node -> node.links.size()).sum()).isEqualTo(2 * CLIENT_COUNT);
+    }
+
+    @Test
+    void clientsWithOnlyAStreamSpreadToo() {
+        List<Node> firstNodes = new ArrayList<>(Collections.nCopies(CLIENT_COUNT, a));
+        for (int seed = 0; seed < CLIENT_COUNT; seed++) {
+            var unused = cluster.createBuilder()
+                    .random(new SplittableRandom(CLIENT_COUNT + seed))
+                    .build()
+                    .getNamespace(ScriptedCluster.NAMESPACE)
+                    .watchAsync(KeyRange.all(), 0, event -> {});
+        }
+        watchNodes.clear();
+        confirmWatches();
+        assertThat(watchNodes).isEqualTo(firstNodes);
+        watchNodes.clear();
+
+        announceView(a, 0);
+        for (int second = 0; second < 100; second++) {
+            advanceOneSecond();
+        }
+
+        assertThat(List.of(b, c))
+                .allSatisfy(node ->
+                        assertThat(Collections.frequency(watchNodes, node)).isBetween(12, 28));
+        assertThat(watchNodes).doesNotContain(a);
+        assertThat(nodes.stream().mapToInt(node -> node.links.size()).sum()).isEqualTo(4 * CLIENT_COUNT);
+    }
+
+    @Test
+    void clientsOfAFailedMemberConnectToTheThirdAsTheirStandby() {
+        c.kill();
+        readForSeconds(25);
+        int connectCount = a.connectCount;
+
+        b.kill();
+
+        assertThat(readForSeconds(1)).containsOnly(a);
+        assertThat(a.connectCount).isEqualTo(connectCount);
     }
 
     @Test
@@ -123,7 +169,6 @@ class SpreadTest extends ScriptedTest {
         List.of(b, c).forEach(node -> announceView(node, 1));
 
         assertThat(readForSeconds(1)).containsOnly(b, c);
-        assertThat(cluster.takeFromAllNodes(WATCH))
-                .hasSizeGreaterThanOrEqualTo(Collections.frequency(preferredNodes, a));
+        assertThat(watchNodes).hasSize(Collections.frequency(preferredNodes, a)).containsOnly(b, c);
     }
 }

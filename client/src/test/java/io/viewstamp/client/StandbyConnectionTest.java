@@ -3,9 +3,12 @@ package io.viewstamp.client;
 import static io.viewstamp.client.ScriptedCluster.createRoute;
 import static io.viewstamp.client.ScriptedCluster.getValue;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
+import static io.viewstamp.protocol.Request.BodyCase.WATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.WatchResponse;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,19 @@ class StandbyConnectionTest extends ScriptedTest {
 
         readEverySecond(namespace, b, 23);
         assertThat(c.links).hasSize(1);
+    }
+
+    @Test
+    void namespaceWithOnlyAStreamReopensItWithoutAHandshake() {
+        var unused = namespace.watchAsync(KeyRange.all(), 0, event -> {});
+        a.take(WATCH).respond(Response.newBuilder().setWatch(WatchResponse.newBuilder().setCompleteRevision(1)));
+        loop.advanceMillis(300_000);
+        int connectCount = b.connectCount;
+
+        failOverToB();
+
+        assertThat(b.takeAll(WATCH)).hasSize(1);
+        assertThat(b.connectCount).isEqualTo(connectCount);
     }
 
     @Test

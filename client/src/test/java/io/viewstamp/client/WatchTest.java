@@ -178,7 +178,11 @@ class WatchTest extends ScriptedTest {
         loop.advanceMillis(60_000);
         assertThat(a.inbox).isEmpty();
         assertThat(a.connectCount).isEqualTo(1);
-        assertThat(b.probeCount).isZero();
+        assertThat(b.inbox).isEmpty();
+        // The standby connection and its two checks.
+        assertThat(b.connectCount).isEqualTo(1);
+        assertThat(b.probeCount).isLessThanOrEqualTo(2);
+        assertThat(c.connectCount).isZero();
     }
 
     @Test

@@ -126,6 +126,9 @@ public final class FeatureLevel {
     /** A session stores the hash of a secret, with which report_exit ends it. */
     public static final int EXIT_REPORTS = 4;
 
+    /** A client is told that its node is stopping, or that another node is unreachable. */
+    public static final int NODE_NOTICES = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node of {@code ownLevel} works: that of the previous release. */

@@ -13,6 +13,7 @@ import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.frontend.ClientConnection;
+import io.viewstamp.server.frontend.ClientDrain;
 import io.viewstamp.server.frontend.ClientRates;
 import io.viewstamp.server.frontend.ClientRegistry;
 import io.viewstamp.server.frontend.GetDispatcher;
@@ -264,13 +265,22 @@ public final class NodeInstance {
         owner.getLoop().execute(() -> owner.requestRewrite(groupId));
     }
 
-    /** Hands this node's primaries to other members. {@code onDone} never runs if this instance stops first. */
+    /** Hands this node's primaries, and then its clients, to other nodes. {@code onDone} never runs if this instance stops first. */
     public void handOver(Runnable onDone) {
         transport.getWitnessTable().refuseDeposits();
         if (controlPlane == null) {
             onDone.run();
         } else {
-            transport.getControlLoop().execute(() -> getControlPlane().handOver(onDone));
+            transport.getControlLoop().execute(() -> getControlPlane().handOver(() -> drainClients(onDone)));
+        }
+    }
+
+    private void drainClients(Runnable onDone) {
+        // A node without a witness reaches no other node, to which its clients could move.
+        if (chooseWitnesses().isEmpty()) {
+            onDone.run();
+        } else {
+            ClientDrain.drainClients(transport.getControlLoop(), clients, onDone);
         }
     }
 

@@ -344,6 +344,11 @@ public final class ClientConnection implements ChannelListener {
                 .build();
     }
 
+    /** Callable from any thread. */
+    boolean acceptsNodeNotices() {
+        return featureLevel >= FeatureLevel.NODE_NOTICES;
+    }
+
     /** Control loop. A client that does not read misses the notice, which keeps the backlog bounded. */
     void postNotice(Response notice) {
         context.transport().getControlLoop().post(loop, () -> {

@@ -120,5 +120,10 @@ public final class ClientCore {
         public boolean usesConnection(NodeConnection connection) {
             return channels.stream().anyMatch(channel -> channel.usesConnection(connection));
         }
+
+        @Override
+        public boolean needsConnection(NodeConnection connection) {
+            return channels.stream().anyMatch(channel -> channel.needsConnection(connection));
+        }
     }
 }

@@ -170,6 +170,26 @@ public final class NamespaceChannel {
             sendCalls(nowNanos);
             duplicateLateRenewals(nowNanos);
         }
+        if (selector.prepareToLeaveStoppingMembers(nowNanos)) {
+            calls.retryCalls(member -> false, member -> member.connection.isStopping());
+            sendCalls(nowNanos);
+        }
+        if (calls.hasEstablishedStreams()) {
+            maintainStreams(nowNanos);
+        }
+    }
+
+    /**
+     * Does for a namespace with only streams, such as a router's, what responses do for the others. The pings of a connection
+     * with streams run the timer often enough.
+     */
+    private void maintainStreams(long nowNanos) {
+        routes.checkStandby(nowNanos);
+        Member preferred = selector.acquireSpreadMember(nowNanos);
+        if (preferred != null) {
+            moveStreamsToPreferred(preferred);
+            sendCalls(nowNanos);
+        }
     }
 
     void onConnectionChanged(NodeConnection connection) {
@@ -197,6 +217,10 @@ public final class NamespaceChannel {
 
     boolean usesConnection(NodeConnection connection) {
         return selector.getMembers().stream().anyMatch(member -> member.connection == connection);
+    }
+
+    boolean needsConnection(NodeConnection connection) {
+        return usesConnection(connection) && !selector.hasConnectedMember(runtime.getNowNanos());
     }
 
     void collectMemberAddresses(Set<String> addresses) {

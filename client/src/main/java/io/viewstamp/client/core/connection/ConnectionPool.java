@@ -26,6 +26,9 @@ public final class ConnectionPool {
         void onRouteChanged(Route route, NodeConnection sender);
 
         boolean usesConnection(NodeConnection connection);
+
+        /** Returns true if a namespace has a member at {@code connection}, and is connected to no other that works. */
+        boolean needsConnection(NodeConnection connection);
     }
 
     private final ClientRuntime runtime;

@@ -68,6 +68,10 @@ public final class NodeConnection {
     private static final int BULK_FRAME_BYTES = 2048;
 
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
+
+    /** How often the client's timer checks whether it can leave a stopping node. */
+    private static final long STOPPING_POLL_NANOS = 20 * MILLISECOND_NANOS;
+
     private static final ExponentialBackoff RECONNECT_DELAY_NANOS =
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
 
@@ -92,6 +96,7 @@ public final class NodeConnection {
     private boolean connectRequested;
     private boolean suspected;
     private boolean unresponsive;
+    private boolean stopping;
     private int featureLevel = FeatureLevel.UNKNOWN;
 
     /** False for a connection that served only look-ups or as a standby; such a connection is closed when idle. */
@@ -173,6 +178,11 @@ public final class NodeConnection {
     /** True if the node has been suspected for so long that its streams should move too. */
     public boolean isUnresponsive() {
         return unresponsive;
+    }
+
+    /** True if the node still serves, but has asked its clients to leave. */
+    public boolean isStopping() {
+        return stopping;
     }
 
     /** Returns the time before which no response is late, because a request or response is still on its way. */
@@ -287,6 +297,9 @@ public final class NodeConnection {
     }
 
     public void onTimer(long nowNanos) {
+        if (stopping) {
+            leaveStoppingNode(nowNanos);
+        }
         if (connection == null) {
             if (connectRequested && isDue(reconnectNanos, nowNanos)) {
                 connect(nowNanos);
@@ -301,6 +314,15 @@ public final class NodeConnection {
             disconnect();
         }
         scheduler.resumeSenders(nowNanos);
+    }
+
+    private void leaveStoppingNode(long nowNanos) {
+        if (requests.size() > 0 || pool.getListener().needsConnection(this)) {
+            runtime.wakeAt(nowNanos + STOPPING_POLL_NANOS);
+        } else {
+            suspected = true;
+            closeWithFailure(Failures.create(FailureCode.UNAVAILABLE, "the node is stopping"));
+        }
     }
 
     private long getNextPingNanos(long nowNanos) {
@@ -353,6 +375,7 @@ public final class NodeConnection {
         responseTimer.cancel();
         accepted = false;
         ready = false;
+        stopping = false;
         retained = false;
         connectRequested = false;
         probeStartNanos = NEVER;
@@ -458,6 +481,9 @@ public final class NodeConnection {
             } else if (response.hasUploadProgress()) {
                 transfers.onUploadProgress(nowNanos);
                 setSuspicion(false, false);
+            } else if (response.hasNodeStopping()) {
+                stopping = true;
+                runtime.wakeAt(0);
             } else if (response.hasRouteChange()) {
                 pool.getListener().onRouteChanged(response.getRouteChange(), this);
             } else {
@@ -565,6 +591,10 @@ public final class NodeConnection {
 
         // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.
         suspected |= retained || !ready || requests.size() > 0;
+        closeWithFailure(failure);
+    }
+
+    private void closeWithFailure(Failure failure) {
         disconnect();
         lastFailure = failure.toBuilder()
                 .setMessage("node " + address + ": " + failure.getMessage())

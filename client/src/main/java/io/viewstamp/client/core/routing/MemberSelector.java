@@ -74,6 +74,11 @@ public final class MemberSelector {
         return candidates;
     }
 
+    @Nullable
+    Member getSelectedMember() {
+        return selectedMember;
+    }
+
     public boolean isPreferred(Member member) {
         return !candidates.isEmpty() && candidates.get(0) == member;
     }
@@ -181,19 +186,66 @@ public final class MemberSelector {
         return !member.isLate(nowNanos) && !member.isRefusing(nowNanos);
     }
 
+    /** Returns true if a healthy member that is not stopping has a ready connection. */
+    public boolean hasConnectedMember(long nowNanos) {
+        return members.stream().anyMatch(member -> isUsable(member, nowNanos));
+    }
+
+    private static boolean isUsable(Member member, long nowNanos) {
+        return member.connection.isReady() && !member.connection.isStopping() && isHealthy(member, nowNanos);
+    }
+
+    /** Returns true if a member is stopping, and another can take its streams. Connects to one if necessary. */
+    public boolean prepareToLeaveStoppingMembers(long nowNanos) {
+        if (!hasStoppingMember()) {
+            return false;
+        } else if (hasConnectedMember(nowNanos)) {
+            return true;
+        }
+        dialOneConnection(candidates.stream().map(member -> member.connection).toList(), nowNanos);
+        return false;
+    }
+
+    private boolean hasStoppingMember() {
+        for (int index = 0; index < members.size(); index++) {
+            if (members.get(index).connection.isStopping()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the preferred member of a spread client if it is usable. Otherwise connects to it when that is due. */
+    @Nullable
+    public Member acquireSpreadMember(long nowNanos) {
+        if (!spreading || candidates.isEmpty()) {
+            return null;
+        } else if (isUsable(candidates.get(0), nowNanos)) {
+            return candidates.get(0);
+        }
+        dialPreferredIfDue(nowNanos);
+        return null;
+    }
+
+    private void dialPreferredIfDue(long nowNanos) {
+        if (nowNanos >= preferredDialNanos) {
+            delayPreferredDial(nowNanos);
+            candidates.get(0).connection.ensureConnected(nowNanos);
+        }
+    }
+
     /** Returns a member with a ready connection. If there is none, a connection event or the timer follows. */
     @Nullable
     Member selectMember(long nowNanos) {
         Member unconnected = null;
         for (int index = 0; index < candidates.size(); index++) {
             Member member = candidates.get(index);
-            if (!isHealthy(member, nowNanos)) {
+            if (!isHealthy(member, nowNanos) || (member.connection.isStopping() && hasConnectedMember(nowNanos))) {
                 continue;
             }
             if (member.connection.isReady() && (unconnected != candidates.get(0) || served)) {
-                if (index > 0 && nowNanos >= preferredDialNanos) {
-                    delayPreferredDial(nowNanos);
-                    candidates.get(0).connection.ensureConnected(nowNanos);
+                if (index > 0) {
+                    dialPreferredIfDue(nowNanos);
                 }
                 if (member != selectedMember) {
                     settledNanos = index > 0 ? nowNanos + SETTLING_NANOS : 0;

@@ -139,7 +139,12 @@ public final class RouteTracker {
         resolveCount = 0;
         lastError = null;
         cancelResolve();
-        standby.checkIfDue(selector.getCandidates(), getGroupId(), nowNanos);
+        checkStandby(nowNanos);
+    }
+
+    /** Called regularly while the namespace is in use. */
+    public void checkStandby(long nowNanos) {
+        standby.checkIfDue(selector.getCandidates(), selector.getSelectedMember(), getGroupId(), nowNanos);
     }
 
     public void onConnectionChanged(NodeConnection connection, long nowNanos) {

@@ -21,6 +21,9 @@ final class StandbyConnection {
 
     private static final long MAX_DELAY_NANOS = 20 * SECOND_NANOS;
 
+    /** After a failed attempt to connect. The next attempt prefers a member that is not suspected. */
+    private static final long RETRY_DELAY_NANOS = 3 * SECOND_NANOS;
+
     /** A firewall may drop an idle connection silently. */
     private static final long CHECK_INTERVAL_NANOS = 45 * SECOND_NANOS;
 
@@ -40,8 +43,11 @@ final class StandbyConnection {
         nextCheckNanos = nowNanos + runtime.getRandom().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     }
 
-    /** {@code members} starts with the primary. */
-    void checkIfDue(List<Member> members, long groupId, long nowNanos) {
+    /** {@code members} are in the order of preference, and {@code memberInUse} has received the latest call. */
+    void checkIfDue(List<Member> members, @Nullable Member memberInUse, long groupId, long nowNanos) {
+        if (memberInUse != null && memberInUse.connection == connection) {
+            restart(nowNanos);
+        }
         if (nowNanos < nextCheckNanos
                 || members.size() < 2
                 || !runtime.getSettings().standbyConnections()) {
@@ -49,7 +55,7 @@ final class StandbyConnection {
         }
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
         connection = members.stream()
-                .skip(1)
+                .filter(member -> member != memberInUse)
                 .map(member -> member.connection)
                 .min(Comparator.comparing(NodeConnection::isSuspected))
                 .orElseThrow();
@@ -64,7 +70,10 @@ final class StandbyConnection {
         if (changed != connection) {
             return;
         }
-        if (!changed.isReady()) {
+        if (!changed.isReady() && checkPending) {
+            connection = null;
+            nextCheckNanos = nowNanos + RETRY_DELAY_NANOS;
+        } else if (!changed.isReady()) {
             restart(nowNanos);
         } else if (checkPending) {
             checkPending = false;

@@ -45,6 +45,9 @@ public final class RouterPool implements AutoCloseable {
                 "-XX:+UseParallelGC",
                 "-XX:ParallelGCThreads=" + LOOPS_PER_PROCESS,
                 "-Xmn512m",
+                // As in a generator: all routers of the process would wait for one recompilation.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
                 "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
         for (int index = 0; index < processCount; index++) {
             List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));
