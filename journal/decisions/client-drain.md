@@ -58,7 +58,7 @@ One run of each, on different machines of one type, with all three changes toget
 | Router delay p99 (ms) | 5,476 | 208 |
 | The worst p99 of 5 s (ms) | 1,099 | 519 |
 
-The steady router delay improves through the first change alone, since the others act only in a stop: the fan-out now runs on all members.
+Only the first change and the routers' JVM options act in the steady state, where the fan-out now runs on all members.
 `RollingRestartTest` shows the third by itself. Its workers have a round trip of 550 ms, and lose their grants without the notice.
 
 **A wrong guess:** that the cold node's primaries were the cause. They are what remains; see [../experiments/failover-stages.md](../experiments/failover-stages.md).
