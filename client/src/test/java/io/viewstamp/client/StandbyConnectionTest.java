@@ -47,7 +47,9 @@ class StandbyConnectionTest extends ScriptedTest {
     @Test
     void namespaceWithOnlyAStreamReopensItWithoutAHandshake() {
         var unused = namespace.watchAsync(KeyRange.all(), 0, event -> {});
-        a.take(WATCH).respond(Response.newBuilder().setWatch(WatchResponse.newBuilder().setCompleteRevision(1)));
+        a.take(WATCH)
+                .respond(Response.newBuilder()
+                        .setWatch(WatchResponse.newBuilder().setCompleteRevision(1)));
         loop.advanceMillis(300_000);
         int connectCount = b.connectCount;
 

@@ -17,7 +17,9 @@ class StoppingNodeTest extends ScriptedTest {
     @BeforeEach
     void openWatch() {
         CompletableFuture<?> watch = namespace.watchAsync(KeyRange.all(), 0, event -> {});
-        a.take(WATCH).respond(Response.newBuilder().setWatch(WatchResponse.newBuilder().setCompleteRevision(1)));
+        a.take(WATCH)
+                .respond(Response.newBuilder()
+                        .setWatch(WatchResponse.newBuilder().setCompleteRevision(1)));
         getValue(watch);
     }
 

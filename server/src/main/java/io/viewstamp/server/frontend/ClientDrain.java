@@ -63,8 +63,7 @@ public final class ClientDrain {
     private void runStep() {
         long nowNanos = controlLoop.getNanoTime();
         List<ClientConnection> connectedClients = listNotifiableClients();
-        if (awaitedClients.retainAll(new HashSet<>(connectedClients))
-                || !notifiedClients.containsAll(awaitedClients)) {
+        if (awaitedClients.retainAll(new HashSet<>(connectedClients)) || !notifiedClients.containsAll(awaitedClients)) {
             lastProgressNanos = nowNanos;
         }
         if (awaitedClients.isEmpty() || nowNanos - lastProgressNanos >= IDLE_TIMEOUT_NANOS) {
