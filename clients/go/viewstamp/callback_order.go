@@ -17,7 +17,7 @@ type shardKey struct {
 	shard               int
 }
 
-// callbackSequence stands for the callbacks of one grant.
+// callbackSequence stands for the callbacks of one grant or one preparation.
 type callbackSequence struct {
 	key        shardKey
 	membership *ShardMembership

@@ -5,10 +5,12 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"viewstamp.io/viewstamp.git/clients/go/internal/agent"
 	"viewstamp.io/viewstamp.git/clients/go/internal/core"
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
 )
@@ -19,6 +21,8 @@ type Client struct {
 	timeout       time.Duration
 	logger        *slog.Logger
 	callbackOrder callbackOrder
+	// nil without an agent.
+	registrar *agent.Registrar
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -41,13 +45,17 @@ func Connect(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{
+	client := &Client{
 		pool:      pool,
 		timeout:   cmp.Or(config.Timeout, defaultTimeout),
 		logger:    cmp.Or(config.Logger, slog.Default()),
 		sessions:  map[*Session]struct{}{},
 		processes: map[string]*processRecord{},
-	}, nil
+	}
+	if path := cmp.Or(config.AgentSocket, os.Getenv("VIEWSTAMP_AGENT")); path != "" && !config.DisableAgent {
+		client.registrar = agent.NewRegistrar(path, client.logger)
+	}
+	return client, nil
 }
 
 // GetNamespace returns a handle without contacting the cluster.

@@ -30,6 +30,11 @@ type Config struct {
 	AccessToken string
 	// Timeout limits each operation, with all its retries, whose context has no deadline. The default is 10 s.
 	Timeout time.Duration
+	// AgentSocket is the socket of the "viewstamp agent" that ends this process's sessions as soon as it has exited.
+	// The default is the variable VIEWSTAMP_AGENT.
+	AgentSocket string
+	// DisableAgent must be set if child processes work under this client's grants and can outlive it.
+	DisableAgent bool
 	// Logger gets the client's warnings. The default is [slog.Default].
 	Logger *slog.Logger
 }

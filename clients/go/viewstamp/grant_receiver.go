@@ -16,10 +16,12 @@ type grantReceiver struct {
 	highestTokens map[int]int64
 	// The grants that wait for a renewal.
 	undelivered map[int]*wire.Grant
+	// A preparation moves from here to the holder of its shard's grant.
+	preparations map[int]*preparation
 }
 
 func newGrantReceiver(membership *ShardMembership, memberID int64) *grantReceiver {
-	return &grantReceiver{membership, memberID, map[int]int64{}, map[int]*wire.Grant{}}
+	return &grantReceiver{membership, memberID, map[int]int64{}, map[int]*wire.Grant{}, map[int]*preparation{}}
 }
 
 func (r *grantReceiver) receiveUntilStopped() {
@@ -54,7 +56,7 @@ func (r *grantReceiver) applyUpdate(update *wire.GrantsUpdate) {
 	m := r.membership
 	for _, replaced := range update.GetReplacedMemberships() {
 		if replaced.ShardSet == m.shardSet && replaced.MemberId == r.memberID {
-			m.startLeave(ReleaseRequested)
+			m.startLeave(ReleaseRequested, 0)
 		}
 	}
 	prefix := m.shardSet + "/"
@@ -66,13 +68,40 @@ func (r *grantReceiver) applyUpdate(update *wire.GrantsUpdate) {
 			}
 		}
 	}
+	if m.listener.OnPrepare != nil {
+		// The update that grants a shard also ends its preparation, whose state the grant must get first.
+		r.deliverGrants()
+		r.applyPreparations(update)
+	}
+}
+
+func (r *grantReceiver) applyPreparations(update *wire.GrantsUpdate) {
+	m, ids := r.membership, map[int]int64{}
+	if update.GetListsAllPreparations() {
+		for shard := range r.preparations {
+			ids[shard] = 0
+		}
+	}
+	for _, list := range update.GetPreparations() {
+		if list.ShardSet == m.shardSet {
+			for index, shard := range list.Shards {
+				ids[int(shard)] = list.Ids[index]
+			}
+		}
+	}
+	for shard, id := range ids {
+		if earlier := r.preparations[shard]; earlier != nil && earlier.id != id {
+			earlier.cancel(nil)
+			delete(r.preparations, shard)
+		}
+		if id != 0 && r.preparations[shard] == nil {
+			r.preparations[shard] = m.startPreparation(shard, id)
+		}
+	}
 }
 
 func (r *grantReceiver) applyGrant(shard int, grant *wire.Grant) {
-	m := r.membership
-	m.mutex.RLock()
-	holder := m.holders[shard]
-	m.mutex.RUnlock()
+	holder := r.membership.getHolder(shard)
 	if holder != nil && grant.Token > holder.ownership.token.Token {
 		holder.ownership.lose(DeadlinePassed)
 	} else if holder != nil && grant.Token == holder.ownership.token.Token && grant.ReleaseRequested {
@@ -90,8 +119,9 @@ func (r *grantReceiver) deliverGrants() {
 		if !period.isValid() {
 			return
 		}
-		if !grant.ReleaseRequested && m.startHolder(shard, period, FencingToken{grant.Election, grant.Token}) {
+		if !grant.ReleaseRequested && m.startHolder(shard, period, FencingToken{grant.Election, grant.Token}, r.preparations[shard]) {
 			delete(r.undelivered, shard)
+			delete(r.preparations, shard)
 		} else {
 			r.declineGrant(shard, wire.ShardResignReason_SHARD_RESIGN_REASON_UNSPECIFIED)
 		}

@@ -2,7 +2,8 @@ package viewstamp
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +19,15 @@ type shardHolder struct {
 	// True from the start of OnAcquired.
 	isStarted atomic.Bool
 	isOverdue atomic.Bool
+	// nil until the application reports one.
+	load atomic.Pointer[float32]
 	// Closed once OnAcquired has returned or has been skipped. hasFailed is then final.
 	acquired  chan struct{}
 	hasFailed bool
 }
 
-// startHolder returns false if the worker is leaving.
-func (m *ShardMembership) startHolder(shard int, period *validityPeriod, token FencingToken) bool {
+// startHolder returns false if the worker is leaving. Otherwise the holder ends prepared, which may be nil.
+func (m *ShardMembership) startHolder(shard int, period *validityPeriod, token FencingToken, prepared *preparation) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isLeaving {
@@ -41,7 +44,7 @@ func (m *ShardMembership) startHolder(shard int, period *validityPeriod, token F
 	m.holders[shard] = h
 	m.running.Add(1)
 	context.AfterFunc(h.ownership.ctx.Context, h.releaseShard)
-	go h.acquireShard(predecessors)
+	go h.acquireShard(predecessors, prepared)
 	return true
 }
 
@@ -49,11 +52,25 @@ func (h *shardHolder) isOwner() bool {
 	return h.isStarted.Load() && h.ownership.IsLeader()
 }
 
-func (h *shardHolder) acquireShard(predecessors []*callbackSequence) {
+func (h *shardHolder) acquireShard(predecessors []*callbackSequence, prepared *preparation) {
 	defer close(h.acquired)
 	m, ownership := h.membership, h.ownership
-	err := h.waitForPredecessors(predecessors)
+	var err error
+	if prepared != nil {
+		defer prepared.cancel(nil)
+		predecessors = slices.DeleteFunc(predecessors, func(other *callbackSequence) bool { return other == prepared.sequence })
+		// A grant can precede the end of OnPrepare, whose state OnAcquired then gets.
+		err = h.waitForCallback(prepared.returned, "PreparationTimeout", m.options.PreparationTimeout)
+	}
+	for index := 0; index < len(predecessors) && err == nil; index++ {
+		err = h.waitForCallback(predecessors[index].finished, "ReleaseTimeout", m.options.ReleaseTimeout)
+	}
 	if err == nil && ownership.IsLeader() {
+		if prepared != nil {
+			// If a leave has ended the preparation first, this waits for its OnDiscard.
+			prepared.cancel(errAcquired)
+			<-prepared.sequence.finished
+		}
 		h.isStarted.Store(true)
 		if m.listener.OnAcquired != nil {
 			err = m.listener.OnAcquired(ownership.Context(), h.shard, ownership.token)
@@ -66,14 +83,12 @@ func (h *shardHolder) acquireShard(predecessors []*callbackSequence) {
 	}
 }
 
-func (h *shardHolder) waitForPredecessors(predecessors []*callbackSequence) error {
-	if len(predecessors) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(h.ownership.Context(), h.membership.options.ReleaseTimeout)
+// waitForCallback also fails at the loss of the grant.
+func (h *shardHolder) waitForCallback(returned <-chan struct{}, option string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(h.ownership.Context(), timeout)
 	defer cancel()
-	if !waitForSequences(ctx, predecessors) {
-		return errors.New("an earlier callback of the shard has not returned within the release timeout")
+	if !waitForSignal(ctx, returned) {
+		return fmt.Errorf("an earlier callback of the shard has not returned within %s=%v", option, timeout)
 	}
 	return nil
 }

@@ -136,19 +136,23 @@ func (l *lease) watchDeadline() {
 	}
 }
 
-func (l *lease) renewPeriodically(sendTime time.Duration) {
-	for l.sleepUntil(sendTime + l.ttl/3) {
-		sendTime = l.renewSession()
+func (l *lease) renewPeriodically(sendTime time.Duration, loads *loadCursor) {
+	for dueTime := sendTime + l.ttl/3; l.sleepUntil(dueTime); {
+		dueTime = l.renewSession(loads.takeReports()) + l.ttl/3
+		if len(loads.unsent) > 0 {
+			dueTime = min(dueTime, clock.Now()+loadReportDelay)
+		}
 	}
 }
 
 // renewSession returns the time before the first send of the renewal that was acknowledged.
-func (l *lease) renewSession() time.Duration {
+func (l *lease) renewSession(loads []*wire.ShardLoadReport) time.Duration {
 	for startTime := clock.Now(); ; {
 		sendTime := clock.Now()
 		request := &wire.RenewSessionsRequest{
 			Sessions:    []*wire.SessionRef{l.reference},
 			DelayMillis: uint32(min((sendTime - startTime).Milliseconds(), math.MaxInt32)),
+			ShardLoads:  loads,
 		}
 		// An acknowledgement is worth less the older its send, so a late renewal is replaced.
 		options := core.CallOptions{Timeout: l.ttl / 2, Group: l.group}

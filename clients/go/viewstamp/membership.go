@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
 )
@@ -17,6 +19,7 @@ type ShardMembership struct {
 	workerName string
 	listener   *ShardListener
 	options    ShardOptions
+	reporter   preparationReporter
 
 	// Closed at the join's result, with joinError.
 	joined    chan struct{}
@@ -52,7 +55,8 @@ type ShardMembership struct {
 func (s *Session) JoinShardSet(
 	ctx context.Context, shardSet string, shardCount int, workerName string, listener *ShardListener, options ShardOptions,
 ) (*ShardMembership, error) {
-	options.applyDefaults()
+	listener = cmp.Or(listener, &ShardListener{})
+	options.applyDefaults(listener.OnPrepare != nil)
 	if err := cmp.Or(checkRange("shardCount", shardCount, 1, MaxShardCount), options.check()); err != nil {
 		return nil, err
 	}
@@ -60,7 +64,7 @@ func (s *Session) JoinShardSet(
 		lease:      s.lease,
 		shardSet:   shardSet,
 		workerName: workerName,
-		listener:   cmp.Or(listener, &ShardListener{}),
+		listener:   listener,
 		options:    options,
 		joined:     make(chan struct{}),
 		stopped:    make(chan struct{}),
@@ -69,7 +73,8 @@ func (s *Session) JoinShardSet(
 		holders:    map[int]*shardHolder{},
 	}
 	request := options.encode()
-	request.ShardSet, request.ShardCount, request.Session, request.Value = shardSet, uint32(shardCount), s.lease.reference, []byte(workerName)
+	request.ShardSet, request.ShardCount, request.Session = shardSet, uint32(shardCount), s.lease.reference
+	request.Value, request.Prepares = []byte(workerName), listener.OnPrepare != nil
 	if err := s.startMembership(m, request); err != nil {
 		return nil, err
 	}
@@ -78,7 +83,7 @@ func (s *Session) JoinShardSet(
 		err = m.joinError
 	}
 	if err != nil {
-		m.startLeave(Resigned)
+		m.startLeave(Resigned, 0)
 		return nil, err
 	}
 	return m, nil
@@ -119,9 +124,7 @@ func (s *Session) startMembership(m *ShardMembership, request *wire.JoinShardSet
 
 // GetOwnership returns the grant of shard if it is valid now and its OnAcquired has started, and otherwise nil.
 func (m *ShardMembership) GetOwnership(shard int) *Leadership {
-	m.mutex.RLock()
-	holder := m.holders[shard]
-	m.mutex.RUnlock()
+	holder := m.getHolder(shard)
 	if holder == nil || !holder.isOwner() {
 		return nil
 	}
@@ -160,11 +163,18 @@ func (m *ShardMembership) Done() <-chan struct{} {
 }
 
 // Leave releases all shards, each of which moves when its callbacks have returned, and leaves the set.
+// With a LeaveTimeout, each shard is first served until its successor has prepared it.
 // The client's timeout starts after the callbacks. After an error the leave continues.
 func (m *ShardMembership) Leave(ctx context.Context) error {
-	m.startLeave(Resigned)
+	m.startLeave(Resigned, m.options.LeaveTimeout)
 	waitForSignal(ctx, m.stopped)
 	return m.lease.waitForConfirmation(ctx, m.left, fmt.Sprintf("the leave of shard set %q", m.shardSet))
+}
+
+func (m *ShardMembership) getHolder(shard int) *shardHolder {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.holders[shard]
 }
 
 func (m *ShardMembership) addUpdate(update *wire.GrantsUpdate) {
@@ -187,10 +197,10 @@ func (m *ShardMembership) run(request *wire.JoinShardSetRequest) {
 	info, err := m.executeJoin(request)
 	if info == nil {
 		if hasCode(err, wire.FailureCode_INSTANCE_REPLACED) {
-			m.startLeave(ReleaseRequested)
+			m.startLeave(ReleaseRequested, 0)
 		} else {
 			m.joinError = err
-			m.startLeave(Resigned)
+			m.startLeave(Resigned, 0)
 		}
 		close(m.joined)
 		return
@@ -227,8 +237,9 @@ func (m *ShardMembership) createLeaveRequest() *wire.LeaveShardSetRequest {
 	return &wire.LeaveShardSetRequest{ShardSet: m.shardSet, Session: m.lease.reference}
 }
 
-// startLeave cancels all grants with reason, which is ReleaseRequested after a replacement. Only its first call has an effect.
-func (m *ShardMembership) startLeave(reason LossReason) {
+// startLeave ends all preparations. After leaveTimeout it cancels the grants that the set has not asked for, with reason,
+// which is ReleaseRequested after a replacement. Only its first call has an effect.
+func (m *ShardMembership) startLeave(reason LossReason, leaveTimeout time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isLeaving {
@@ -241,10 +252,20 @@ func (m *ShardMembership) startLeave(reason LossReason) {
 		command := m.lease.startCommand(&wire.Command{Body: &wire.Command_StartLeavingShardSet{StartLeavingShardSet: m.createLeaveRequest()}})
 		m.leaveStart = &command
 	}
-	for _, holder := range m.holders {
-		holder.ownership.lose(reason)
+	// No holder starts from here on.
+	holders := slices.Collect(maps.Values(m.holders))
+	cancelGrants := func() {
+		for _, holder := range holders {
+			holder.ownership.lose(reason)
+		}
+	}
+	if leaveTimeout <= 0 {
+		cancelGrants()
 	}
 	go func() {
+		if leaveTimeout > 0 {
+			defer time.AfterFunc(leaveTimeout, cancelGrants).Stop()
+		}
 		if m.predecessorStopped != nil {
 			<-m.predecessorStopped
 		}

@@ -2,12 +2,15 @@ package viewstamp
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"viewstamp.io/viewstamp.git/clients/go/internal/agent"
 	"viewstamp.io/viewstamp.git/clients/go/internal/clock"
 	"viewstamp.io/viewstamp.git/clients/go/internal/core"
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
@@ -40,6 +43,14 @@ type Session struct {
 // OpenSession opens a session. ttl is at least 500 ms, and at most 60 s for elections and shard sets.
 func (n *Namespace) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
 	request := &wire.OpenSessionRequest{TtlMillis: ttl.Milliseconds()}
+	registrar, registration := n.client.registrar, &agent.Session{Namespace: n.Name()}
+	if registrar != nil {
+		if _, err := rand.Read(registration.Secret[:]); err != nil {
+			return nil, newError(wire.FailureCode_UNAVAILABLE, "cannot create the session's secret: %w", err)
+		}
+		digest := sha256.Sum256(registration.Secret[:])
+		request.SecretHash = digest[:]
+	}
 	// A retry may return the result of the first attempt, so the TTL counts from before that.
 	sendTime := clock.Now()
 	call := n.channel.StartWrite(ctx, &wire.Command{Body: &wire.Command_OpenSession{OpenSession: request}}, n.createOptions())
@@ -57,9 +68,14 @@ func (n *Namespace) OpenSession(ctx context.Context, ttl time.Duration) (*Sessio
 	if err := n.client.addSession(s); err != nil {
 		return nil, err
 	}
+	if registrar != nil {
+		registration.GroupID, registration.ID, registration.Generation = call.Group.ID, s.ID(), s.lease.reference.Generation
+		registrar.Register(registration)
+		context.AfterFunc(s.lease.ctx, func() { registrar.Unregister(registration) })
+	}
 	go s.lease.watchDeadline()
 	go func() {
-		s.lease.renewPeriodically(sendTime)
+		s.lease.renewPeriodically(sendTime, &loadCursor{session: s})
 		s.startClose()
 	}()
 	return s, nil
@@ -96,6 +112,13 @@ func (s *Session) Close(ctx context.Context) error {
 	return s.closeError
 }
 
+// listMemberships returns the memberships that have not left.
+func (s *Session) listMemberships() []*ShardMembership {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.updateReceivers))
+}
+
 // checkOpen needs the mutex.
 func (s *Session) checkOpen() error {
 	if s.isClosing && s.Err() == nil {
@@ -118,7 +141,7 @@ func (s *Session) startClose() {
 			c.withdraw(s.lease.createEndedError(closeReason))
 		}
 		for _, m := range memberships {
-			m.startLeave(Resigned)
+			m.startLeave(Resigned, m.options.LeaveTimeout)
 		}
 		go s.finishClose(memberships)
 	})

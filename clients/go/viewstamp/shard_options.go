@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	maxWeight             = 10_000
-	defaultReleaseTimeout = 30 * time.Second
+	maxWeight                 = 10_000
+	defaultReleaseTimeout     = 30 * time.Second
+	defaultPreparationTimeout = time.Minute
+	defaultLeaveTimeout       = 20 * time.Second
+	maxShardTimeout           = 24 * time.Hour
 )
 
 // ShardListener holds the callbacks of a worker. Each may be nil.
@@ -26,6 +29,13 @@ type ShardListener struct {
 	// OnReleased follows each OnAcquired, once that has returned and the grant is lost. The shard moves when it returns,
 	// so it must wait for all work that OnAcquired has left running. In a handoff, fenced writes succeed until then.
 	OnReleased func(shard int, token FencingToken, reason LossReason)
+	// OnPrepare loads a shard's state while another worker still serves it, before a handoff or as a standby, and returns
+	// when the state is ready. It gives no right to write, and OnAcquired must catch up with the owner's later changes.
+	// After an error the owner keeps the shard. ctx is done before OnAcquired or OnDiscard, one of which follows.
+	// A shard without an owner is granted without a preparation.
+	OnPrepare func(ctx context.Context, shard int) error
+	// OnDiscard drops the state of a preparation that no OnAcquired follows. A leave does not wait for it.
+	OnDiscard func(shard int)
 	// OnReplaced reports that a later process has taken over the instance id, and that this worker has left the set.
 	OnReplaced func()
 }
@@ -46,9 +56,26 @@ type ShardOptions struct {
 	DisableForcedRelease bool
 	// DisableResize refuses the indexes beyond the count with which the worker has joined.
 	DisableResize bool
+	// KeyHashing declares that the worker maps keys to shards with [GetShardIndex] and the join's count.
+	// While the set has workers or grants, it then refuses a resize and any join with another count.
+	KeyHashing bool
+	// PreparationTimeout is how long the worker may take to complete its next preparation. The default is 60 s.
+	PreparationTimeout time.Duration
+	// LeaveTimeout is how long a leave or a close goes on serving the shards whose successors are still preparing.
+	// The default is 20 s if the listener has OnPrepare. Otherwise, and with a negative value, a leave does not wait.
+	LeaveTimeout time.Duration
+	// Zone is the worker's failure domain. The standbys of its shards are in another one, if there is one.
+	Zone string
+	// Version is the application's version. While those of a set differ, a new worker waits up to 30 s for the shards
+	// of one that leaves before balancing gives it any, so that a deploy moves each shard once.
+	Version string
 }
 
-func (o *ShardOptions) applyDefaults() {
+func (o *ShardOptions) applyDefaults(prepares bool) {
+	if prepares {
+		o.LeaveTimeout = cmp.Or(o.LeaveTimeout, defaultLeaveTimeout)
+	}
+	o.PreparationTimeout = cmp.Or(o.PreparationTimeout, defaultPreparationTimeout)
 	o.Weight = cmp.Or(o.Weight, 1)
 	o.ReleaseTimeout = cmp.Or(o.ReleaseTimeout, defaultReleaseTimeout)
 }
@@ -60,17 +87,22 @@ func (o *ShardOptions) check() error {
 	return cmp.Or(
 		checkRange("Weight", o.Weight, 1, maxWeight),
 		checkRange("MaxShards", o.MaxShards, 0, MaxShardCount),
-		checkRange("RejoinTimeout", o.RejoinTimeout, 0, 24*time.Hour),
-		checkRange("ReleaseTimeout", o.ReleaseTimeout, time.Millisecond, 24*time.Hour))
+		checkRange("RejoinTimeout", o.RejoinTimeout, 0, maxShardTimeout),
+		checkRange("PreparationTimeout", o.PreparationTimeout, time.Millisecond, maxShardTimeout),
+		checkRange("ReleaseTimeout", o.ReleaseTimeout, time.Millisecond, maxShardTimeout))
 }
 
 func (o *ShardOptions) encode() *wire.JoinShardSetRequest {
 	request := &wire.JoinShardSetRequest{
-		InstanceId:           o.InstanceID,
-		RejoinTimeoutMillis:  o.RejoinTimeout.Milliseconds(),
-		Weight:               proto.Uint32(uint32(o.Weight)),
-		AcceptsResize:        !o.DisableResize,
-		ReleaseTimeoutMillis: o.ReleaseTimeout.Milliseconds(),
+		InstanceId:               o.InstanceID,
+		RejoinTimeoutMillis:      o.RejoinTimeout.Milliseconds(),
+		Weight:                   proto.Uint32(uint32(o.Weight)),
+		AcceptsResize:            !o.DisableResize,
+		ReleaseTimeoutMillis:     o.ReleaseTimeout.Milliseconds(),
+		HashesKeys:               o.KeyHashing,
+		PreparationTimeoutMillis: o.PreparationTimeout.Milliseconds(),
+		Zone:                     o.Zone,
+		Version:                  o.Version,
 	}
 	if o.MaxShards != 0 {
 		request.MaxShards = proto.Uint32(uint32(o.MaxShards))

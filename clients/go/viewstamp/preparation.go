@@ -1,0 +1,102 @@
+package viewstamp
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+// errAcquired ends a preparation without OnDiscard.
+var errAcquired = errors.New("the shard is acquired")
+
+// preparation runs OnPrepare for one preparation id, and OnDiscard unless OnAcquired follows.
+type preparation struct {
+	membership *ShardMembership
+	shard      int
+	id         int64
+	sequence   *callbackSequence
+	// Done when the preparation has ended.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// Closed once OnPrepare has returned or has been skipped. isStarted is then final.
+	returned  chan struct{}
+	isStarted bool
+}
+
+func (m *ShardMembership) startPreparation(shard int, id int64) *preparation {
+	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard)
+	p := &preparation{membership: m, shard: shard, id: id, sequence: sequence, returned: make(chan struct{})}
+	p.ctx, p.cancel = context.WithCancelCause(m.activeCtx)
+	context.AfterFunc(p.ctx, p.finish)
+	go p.prepareShard(predecessors)
+	return p
+}
+
+func (p *preparation) prepareShard(predecessors []*callbackSequence) {
+	defer close(p.returned)
+	if !waitForSequences(p.ctx, predecessors) || p.ctx.Err() != nil {
+		return
+	}
+	m := p.membership
+	p.isStarted = true
+	err := m.listener.OnPrepare(p.ctx, p.shard)
+	if p.ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		m.lease.client.logger.Warn("viewstamp: the preparation of a shard has failed", "shard_set", m.shardSet, "shard", p.shard, "error", err)
+	}
+	m.reporter.addResult(m, &wire.ReportPreparationsRequest_Result{Shard: uint32(p.shard), Id: p.id, Failed: err != nil})
+}
+
+func (p *preparation) finish() {
+	m := p.membership
+	<-p.returned
+	if p.isStarted && !errors.Is(context.Cause(p.ctx), errAcquired) && m.listener.OnDiscard != nil {
+		m.listener.OnDiscard(p.shard)
+	}
+	m.lease.client.callbackOrder.finishSequence(p.sequence)
+}
+
+// preparationReporter sends one report at a time, with all results that have accumulated.
+type preparationReporter struct {
+	mutex sync.Mutex
+	// By shard. A result replaces that of an earlier preparation.
+	results   map[uint32]*wire.ReportPreparationsRequest_Result
+	isSending bool
+}
+
+func (r *preparationReporter) addResult(m *ShardMembership, result *wire.ReportPreparationsRequest_Result) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.results == nil {
+		r.results = map[uint32]*wire.ReportPreparationsRequest_Result{}
+	}
+	r.results[result.Shard] = result
+	if !r.isSending {
+		r.isSending = true
+		go r.sendResults(m)
+	}
+}
+
+func (r *preparationReporter) sendResults(m *ShardMembership) {
+	for results := r.takeResults(); len(results) > 0; results = r.takeResults() {
+		request := &wire.ReportPreparationsRequest{ShardSet: m.shardSet, Session: m.lease.reference, Results: results}
+		_, err := m.lease.startCommand(&wire.Command{Body: &wire.Command_ReportPreparations{ReportPreparations: request}}).waitForResult()
+		if err != nil && m.activeCtx.Err() == nil {
+			m.lease.client.logger.Warn("viewstamp: a report of preparations was refused", "shard_set", m.shardSet, "error", err)
+		}
+	}
+}
+
+func (r *preparationReporter) takeResults() []*wire.ReportPreparationsRequest_Result {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	results := slices.Collect(maps.Values(r.results))
+	r.results, r.isSending = nil, len(results) > 0
+	return results
+}
