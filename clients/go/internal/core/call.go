@@ -83,6 +83,8 @@ type Call struct {
 	number uint64
 	// An earlier attempt of this write may have executed.
 	isUnresolved bool
+	// The write is a join with hashes_keys, which a node below keyHashingLevel would ignore.
+	hashesKeys bool
 
 	// Only a stream has these.
 	streamRequest *wire.Request

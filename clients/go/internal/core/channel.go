@@ -67,7 +67,9 @@ func newChannel(pool *Pool, namespace string) *Channel {
 
 // StartWrite queues a command, which executes at most once, and after all earlier commands of the channel.
 func (c *Channel) StartWrite(ctx context.Context, command *wire.Command, options CallOptions) *Call {
-	return c.startCall(ctx, newCall(ctx, c, &c.writes.callQueue, command, options))
+	call := newCall(ctx, c, &c.writes.callQueue, command, options)
+	call.hashesKeys = command.GetJoinShardSet().GetHashesKeys()
+	return c.startCall(ctx, call)
 }
 
 // StartRead queues a request that may be repeated: a read or a renewal.
@@ -239,6 +241,11 @@ func (c *Channel) sendCalls() {
 		call := c.writes.takeSendable(now)
 		if call == nil {
 			break
+		}
+		if call.hashesKeys && member.featureLevel < keyHashingLevel {
+			c.failCalls([]*Call{call}, newFailure(wire.FailureCode_UNSUPPORTED,
+				"key hashing needs feature_level=%d, but node %s has %d", keyHashingLevel, member.address, member.featureLevel))
+			continue
 		}
 		c.writes.recordAttemptStart(call, now)
 		call.sendAttempt(member, c.group.ID, now)

@@ -20,6 +20,7 @@ import (
 const (
 	protocolVersion = 1
 	featureLevel    = 4
+	keyHashingLevel = 4
 
 	handshakeTimeout = 10 * time.Second
 	// closeTimeout limits the write of a connection's last frames.

@@ -32,6 +32,8 @@ type node struct {
 	pool    *Pool
 	address string
 	isReady bool
+	// That of the latest handshake.
+	featureLevel uint32
 	// Why the last connection has ended. nil while it works, and before the first has ended.
 	failure *Failure
 
@@ -138,7 +140,7 @@ func (n *node) completeHandshake(reply *wire.HelloReply) {
 		n.fail(newFailure(wire.FailureCode_HANDSHAKE_MISMATCH, "cluster_id=%016x, expected %016x", reply.ClusterId, pool.clusterID))
 	default:
 		pool.clusterID = max(pool.clusterID, reply.ClusterId)
-		n.isReady, n.failure = true, nil
+		n.isReady, n.failure, n.featureLevel = true, nil, reply.FeatureLevel
 		n.livenessTimer = time.AfterFunc(idlePingDelay/2, func() { c.runIfCurrent(n.checkLiveness) })
 		n.notifyChannels()
 	}
