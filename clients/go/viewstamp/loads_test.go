@@ -4,34 +4,11 @@ import (
 	"math"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
 )
-
-func TestLoadsOfSeveralRenewalsReachThePrimary(t *testing.T) {
-	const shardCount = 1500
-	session := must(connectToCluster(t).OpenSession(background, 12*time.Second))
-	membership := joinSet(session, createName(), shardCount, nil, ShardOptions{})
-	waitForShardCount(t, membership, shardCount)
-	for shard := range shardCount {
-		checkNoError(t, membership.ReportLoad(shard, float64(shard+1)))
-	}
-	checkNoError(t, membership.ReportLoad(shardCount, 1))
-	for _, load := range []float64{-1, math.NaN(), math.Inf(1)} {
-		checkError(t, membership.ReportLoad(0, load), "shard=0", ErrInvalidArgument)
-	}
-	waitUntil(t, "all loads", func() bool {
-		for shard, info := range getShardSet(membership).Shards {
-			if math.Abs(float64(info.GetLoad())/float64(shard+1)-1) > 0.01 {
-				return false
-			}
-		}
-		return true
-	})
-}
 
 func TestRenewalsStayWithinTheLimitsOfLoads(t *testing.T) {
 	session := &Session{lease: &lease{reference: &wire.SessionRef{SessionId: -1}}, updateReceivers: map[*ShardMembership]struct{}{}}

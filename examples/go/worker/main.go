@@ -38,7 +38,7 @@ func main() {
 	}
 	session := must(namespace.OpenSession(ctx, 10*time.Second))
 	listener := &viewstamp.ShardListener{OnAcquired: serveShard}
-	shards := must(session.JoinShardSet(ctx, shardSet, 6, name, listener, viewstamp.ShardOptions{InstanceID: name}))
+	shards := must(session.JoinShardSet(ctx, shardSet, 6, name, listener, viewstamp.ShardOptions{InstanceID: name, KeyHashing: true}))
 	select {
 	case <-ctx.Done():
 	case <-shards.Done(): // a successor has the instance id, or the session has ended
