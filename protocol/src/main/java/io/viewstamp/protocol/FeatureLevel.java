@@ -93,9 +93,6 @@ public final class FeatureLevel {
     /** A member can report that it leaves because its application has failed. */
     public static final int FAILED_LEAVES = 4;
 
-    /** The planner balances reported loads, and logs whether a set has them. */
-    public static final int SHARD_LOADS = 4;
-
     /** A shard set whose workers hash keys keeps its count while it has members or grants. */
     public static final int KEY_HASHING = 4;
 

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */
 public interface GroupService {
@@ -17,6 +19,7 @@ public interface GroupService {
         return switch (request.getBodyCase()) {
             case WRITE, RENEW_SESSIONS, REPORT_EXIT, GET_SESSION, ACQUIRE_TICKET, RETURN_TICKET -> true;
             case RANGE, READ_TXN, LIST_SESSIONS -> request.releaseBarrier() != 0;
+            case GET_SHARD_SET -> request.toMessage().getGetShardSet().getWithStatistics();
             default -> false;
         };
     }
@@ -133,6 +136,10 @@ public interface GroupService {
 
     /** Returns this replica's counters, which may lag. */
     NamespaceInfo getInfo();
+
+    /** Returns what this replica has observed as the primary; null on a backup, and without shard sets. */
+    @Nullable
+    ShardStatistics computeShardStatistics();
 
     /** Returns this replica's non-ephemeral keys from {@code fromKey} on, for forced recovery. Empty at the end. */
     List<KeyValue> exportKeys(ByteString fromKey, int maxBytes);

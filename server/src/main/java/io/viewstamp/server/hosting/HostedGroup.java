@@ -3,6 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetAsideReplica;
+import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Envelope;
@@ -549,6 +550,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
             report = running.getReport();
             if (!state.isLoading()) {
                 info[0] = state.getService().getInfo();
+                ShardStatistics statistics = state.getService().computeShardStatistics();
+                if (statistics != null) {
+                    info[0] = info[0].toBuilder().setShardStatistics(statistics).build();
+                }
             } else {
                 report = copyWithoutServing(report, report.status());
             }

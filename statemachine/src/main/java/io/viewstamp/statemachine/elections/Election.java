@@ -38,8 +38,8 @@ public final class Election {
 
     public ByteString leaderValue = ByteString.EMPTY;
 
-    /** The size of the owner's membership value, which the shard set already accounts for; 0 unless this is a shard. */
-    int reservedValueBytes;
+    /** The size of the owner's membership value, which the shard set already accounts for; 0 unless this is a shard. It has 16 bits, which saves 8 bytes per election. */
+    char reservedValueBytes;
 
     /** The revision of the grant; 0 without a leader. */
     public long token;

@@ -264,7 +264,7 @@ public final class Elections {
         election.token = token;
         election.reservedValueBytes = election.shardSet == null
                 ? 0
-                : election.shardSet.getMemberValue(session).size();
+                : (char) election.shardSet.getMemberValue(session).size();
         setLeaderValue(election, value);
         electionsBySession.addValue(session, election.name, election);
     }

@@ -3,8 +3,10 @@ package io.viewstamp.statemachine.planner;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedCollection;
 import org.jspecify.annotations.Nullable;
 
 /** Places free shards, and evens out the shard counts per weight. Each move takes logarithmic time. */
@@ -24,18 +26,28 @@ final class CountBalancer {
         return failedCount + placeShards(placement.freeIndexes, Availability.BACKING_OFF, maxCount - failedCount);
     }
 
-    /** Starts with the highest indexes, which the fewest workers accept. */
+    /** Starts with the indexes that the fewest workers accept, and among those with the heaviest shards. */
     private int placeShards(BitSet indexes, Availability minAvailability, int maxCount) {
         int placedCount = 0;
         for (int indexLimit : order.getIndexLimits().reversed()) {
-            int index = indexes.previousSetBit(indexLimit - 1);
-            PlannedWorker receiver;
-            while (index >= 0
-                    && placedCount < maxCount
-                    && (receiver = order.findReceiver(index, minAvailability)) != null) {
-                placement.assign(placement.shards.get(index), receiver);
+            int minIndex = Objects.requireNonNullElse(order.getIndexLimits().lower(indexLimit), 0);
+            if (indexes.isEmpty() || order.findReceiver(minIndex, minAvailability) == null) {
+                continue;
+            }
+            List<PlannedShard> shards = new ArrayList<>();
+            for (int index = indexes.previousSetBit(indexLimit - 1);
+                    index >= minIndex && placedCount + shards.size() < maxCount;
+                    index = indexes.previousSetBit(index - 1)) {
+                shards.add(placement.shards.get(index));
+            }
+            shards.sort(Comparator.comparingInt(shard -> -shard.load));
+            for (PlannedShard shard : shards) {
+                PlannedWorker receiver = order.findReceiver(shard.index, minAvailability);
+                if (receiver == null) {
+                    break;
+                }
+                placement.assign(shard, receiver);
                 placedCount++;
-                index = indexes.previousSetBit(index - 1);
             }
         }
         return placedCount;
@@ -43,9 +55,15 @@ final class CountBalancer {
 
     /**
      * Makes one move that lowers the cost of the placement, or else the number of free shards. Both are bounded, so
-     * repeated calls end with false.
+     * repeated calls end with false. In a set with loads, {@link LoadBalancer} makes the moves of the first kind.
      */
     boolean tryImprove() {
+        return (!placement.hasLoads && tryEvenCounts())
+                || tryPlaceThroughChain(placement.freeIndexes)
+                || tryPlaceThroughChain(placement.failedIndexes);
+    }
+
+    private boolean tryEvenCounts() {
         for (int indexLimit : order.getIndexLimits()) {
             PlannedWorker receiver = order.findMoveReceiver(indexLimit - 1);
             if (receiver != null && tryMoveTo(receiver)) {
@@ -54,12 +72,18 @@ final class CountBalancer {
                 return true;
             }
         }
-        return tryPlaceThroughChain(placement.freeIndexes) || tryPlaceThroughChain(placement.failedIndexes);
+        return false;
     }
 
     /** Moves one shard to {@code receiver} if that lowers the cost. */
     boolean tryMoveTo(PlannedWorker receiver) {
-        PlannedWorker donor = findBestDonor(receiver);
+        // The most loaded worker may have only an oversized shard, whose move gains nothing.
+        PlannedWorker donor = !placement.hasLoads
+                ? findBestDonor(receiver)
+                : order.getDonors(receiver).stream()
+                        .filter(worker -> worker.shards.getCount() > 1)
+                        .findFirst()
+                        .orElse(null);
         if (donor == null || !receiver.hasCapacity() || WorkerOrder.evaluateMove(donor, receiver) >= 0) {
             return false;
         }
@@ -72,6 +96,10 @@ final class CountBalancer {
      * Otherwise the workers that started first would own the shards of every small set.
      */
     void spreadTo(PlannedWorker newWorker) {
+        if (placement.hasLoads && placement.getShardCount() >= order.getWorkers().size()) {
+            // LoadBalancer has a shard for each worker.
+            return;
+        }
         PlannedWorker donor =
                 newWorker.shards.getCount() == 0 && newWorker.acceptsMoves() ? findBestDonor(newWorker) : null;
         if (donor != null && WorkerOrder.evaluateMove(donor, newWorker) <= 0) {
@@ -131,8 +159,8 @@ final class CountBalancer {
     }
 
     private @Nullable PlannedWorker findBestDonor(PlannedWorker receiver) {
-        NavigableSet<PlannedWorker> donors = order.getDonors(receiver);
-        return donors.isEmpty() ? null : donors.first();
+        SequencedCollection<PlannedWorker> donors = order.getDonors(receiver);
+        return donors.isEmpty() ? null : donors.getFirst();
     }
 
     private void moveShard(PlannedWorker donor, PlannedWorker receiver) {

@@ -22,6 +22,9 @@ final class DuplicateWorkers {
         boolean isDeferred;
     }
 
+    /** A name has a group only from its second worker on, because nearly all names have one. */
+    private final Map<ByteString, PlannedWorker> singleWorkers = new HashMap<>();
+
     private final Map<ByteString, Group> groups = new HashMap<>();
     private final Long2ObjectOpenHashMap<PlannedWorker> workersBySessionId = new Long2ObjectOpenHashMap<>(0);
     private int deferredGroupCount;
@@ -33,6 +36,18 @@ final class DuplicateWorkers {
 
     /** Call this after a worker has got a member. */
     void addWorker(PlannedWorker worker) {
+        PlannedWorker earlier = singleWorkers.remove(worker.view.key());
+        if (earlier != null) {
+            addToGroup(earlier);
+        }
+        if (groups.containsKey(worker.view.key())) {
+            addToGroup(worker);
+        } else {
+            singleWorkers.put(worker.view.key(), worker);
+        }
+    }
+
+    private void addToGroup(PlannedWorker worker) {
         Group group = groups.computeIfAbsent(worker.view.key(), _ -> new Group());
         group.workers.add(worker);
         group.liveWorkers = new LinkedHashSet<>(2);
@@ -44,6 +59,7 @@ final class DuplicateWorkers {
 
     /** Call this before a worker loses its member. */
     void removeWorker(PlannedWorker worker) {
+        singleWorkers.remove(worker.view.key(), worker);
         Group group = groups.get(worker.view.key());
         if (group != null && group.workers.remove(worker)) {
             group.liveWorkers.remove(worker);

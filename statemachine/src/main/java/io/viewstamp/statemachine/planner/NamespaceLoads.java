@@ -21,16 +21,18 @@ final class NamespaceLoads {
         }
 
         void addRankedWorker(PlannedWorker worker) {
-            rankedWorkers.add(worker);
-        }
-
-        void invalidateRanks() {
-            rankedWorkers.forEach(worker -> worker.order.unrank(worker));
-            rankedWorkers.clear();
+            if (!worker.isListedInTotal) {
+                worker.isListedInTotal = true;
+                rankedWorkers.add(worker);
+            }
         }
 
         void addShards(int addedCount) {
-            invalidateRanks();
+            for (PlannedWorker worker : rankedWorkers) {
+                worker.isListedInTotal = false;
+                WorkerOrder.invalidate(worker);
+            }
+            rankedWorkers.clear();
             shardCount += addedCount;
         }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
+import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,9 @@ final class Placement {
     /** The shards that may need a decision. */
     final BitSet changedIndexes = new BitSet();
 
+    /** Workers report loads, so balancing evens out those and not the shard counts. */
+    boolean hasLoads;
+
     private final NamespaceLoads loads;
     private final Long2ObjectOpenHashMap<PlannedWorker> workers = new Long2ObjectOpenHashMap<>();
 
@@ -38,6 +42,9 @@ final class Placement {
     private final Map<ByteString, PlannedWorker> linkedWorkers = new HashMap<>();
 
     private int shardCount;
+
+    /** Of the workers that keep shards. */
+    private long totalWeight;
 
     Placement(NamespaceLoads loads) {
         this.loads = loads;
@@ -75,6 +82,7 @@ final class Placement {
     PlannedWorker addWorker(WorkerView view) {
         PlannedWorker worker = new PlannedWorker(view, order);
         workers.put(view.id(), worker);
+        totalWeight += getSharedWeight(view);
         order.addWorker(worker);
         PlannedWorker earlier = linkedWorkers.put(view.key(), worker);
         if (earlier != null) {
@@ -84,7 +92,19 @@ final class Placement {
         return worker;
     }
 
+    private static int getSharedWeight(WorkerView view) {
+        return view.availability() == Availability.UNAVAILABLE ? 0 : view.capacity().weight();
+    }
+
+    /** Returns true if {@code load} is less than the part of {@code worker} in the set's load, with the tolerance of balancing. */
+    boolean isBelowShare(PlannedWorker worker, long load) {
+        double totalLoad = (double) shardCount * PlannedShard.MEAN_LOAD;
+        double maxRatio = hasLoads ? LoadBalancer.RELIEF_START_RATIO : 1;
+        return (double) load * totalWeight < maxRatio * totalLoad * worker.getWeight();
+    }
+
     void setView(PlannedWorker worker, WorkerView view) {
+        totalWeight += getSharedWeight(view) - getSharedWeight(worker.view);
         if (view.capacity().acceptedShardCount() == worker.getIndexLimit()) {
             WorkerOrder.invalidate(worker);
             worker.view = view;
@@ -107,6 +127,7 @@ final class Placement {
         }
         order.removeWorker(worker);
         workers.remove(worker.getId());
+        totalWeight -= getSharedWeight(worker.view);
     }
 
     /** Removes the shards of this set from the namespace's loads. */
@@ -159,10 +180,12 @@ final class Placement {
         if (previous != null && !isUnchanged) {
             previous.total.addShards(-1);
             previous.shards.remove(shard);
+            previous.assignedLoad -= shard.load;
         }
         if (assignee != null && !isUnchanged) {
             assignee.total.addShards(1);
             assignee.shards.add(shard);
+            assignee.assignedLoad += shard.load;
         }
         if (shard.isFixed()) {
             setMoveSource(shard, findWorker(shard.view.request().moveSourceId()));
@@ -171,6 +194,16 @@ final class Placement {
         freeIndexes.set(shard.index, isFree && !shard.view.hasFailed());
         failedIndexes.set(shard.index, isFree && shard.view.hasFailed());
         changedIndexes.set(shard.index);
+    }
+
+    void setLoad(PlannedShard shard, int load) {
+        countMove(shard, -1);
+        if (shard.assignee != null) {
+            WorkerOrder.invalidate(shard.assignee);
+            shard.assignee.assignedLoad += load - shard.load;
+        }
+        shard.load = load;
+        countMove(shard, 1);
     }
 
     private PlannedWorker getWorker(long id) {
@@ -183,12 +216,12 @@ final class Placement {
         countMove(shard, 1);
     }
 
-    private static void countMove(PlannedShard shard, int increment) {
+    private static void countMove(PlannedShard shard, long sign) {
         if (shard.moveSource != null && shard.assignee != null) {
             WorkerOrder.invalidate(shard.moveSource);
             WorkerOrder.invalidate(shard.assignee);
-            shard.moveSource.moveOffset += increment;
-            shard.assignee.moveOffset -= increment;
+            shard.moveSource.moveOffset += sign * shard.load;
+            shard.assignee.moveOffset -= sign * shard.load;
         }
     }
 }

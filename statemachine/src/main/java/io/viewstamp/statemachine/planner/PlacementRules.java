@@ -3,6 +3,8 @@ package io.viewstamp.statemachine.planner;
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.statemachine.shards.Worker.Availability;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,30 @@ final class PlacementRules {
         }
         returnToOwner(shard);
         moveToStandby(shard);
+    }
+
+    /**
+     * Limits what a returning worker gets back to its share, which is smaller if others have joined meanwhile. It keeps its
+     * claim first to the shards that it has had before any other former worker.
+     */
+    void limitReturningShards(PlannedWorker worker) {
+        if (worker.formerIndexes.isEmpty() || !worker.isAtLeast(Availability.AVAILABLE)) {
+            return;
+        }
+        List<PlannedShard> shards = worker.formerIndexes
+                .intStream()
+                .sorted()
+                .mapToObj(placement.shards::get)
+                .sorted(Comparator.comparingInt(shard -> shard.formerWorkerIds.indexOf(worker.getId())))
+                .toList();
+        long load = worker.getLoad();
+        for (PlannedShard shard : shards) {
+            if (placement.isBelowShare(worker, load)) {
+                load += shard.load;
+            } else {
+                placement.removeFormerWorker(shard, worker.getId());
+            }
+        }
     }
 
     void enforceMaximum(PlannedWorker worker) {

@@ -1,7 +1,11 @@
 package io.viewstamp.statemachine.planner;
 
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.ShardLoadReport;
+import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.ShardDecision;
@@ -11,6 +15,7 @@ import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.ShardRequestValidator;
 import io.viewstamp.statemachine.shards.ShardSet;
 import io.viewstamp.statemachine.shards.ShardSetObserver;
 import java.util.ArrayDeque;
@@ -34,7 +39,7 @@ public final class PlanScheduler implements ShardSetObserver {
     /** The limit on decisions that are logged and not applied, so that no commit occupies an event loop for long. */
     static final int MAX_PENDING_DECISIONS = 4096;
 
-    private static final int MAX_READ_SHARDS_PER_ROUND = 16_384;
+    private static final int MAX_READ_SHARDS_PER_ROUND = 8192;
 
     /** A planned entry, with the planner of each of its sets. */
     private record PendingPlan(ShardPlan plan, List<SetPlanner> planners, int decisionCount) {}
@@ -55,6 +60,9 @@ public final class PlanScheduler implements ShardSetObserver {
 
     private final Set<SetFollower> setsAwaitingRenewals = new HashSet<>();
     private final ArrayDeque<PendingPlan> loggedPlans = new ArrayDeque<>();
+
+    /** The counters of the sets that were dropped, so that the totals never decrease. */
+    private final ShardStatistics.Builder droppedStatistics = ShardStatistics.newBuilder();
 
     /** The plan that a full log has rejected. No other is made until it is logged. */
     private @Nullable PendingPlan rejectedPlan;
@@ -86,10 +94,17 @@ public final class PlanScheduler implements ShardSetObserver {
     }
 
     @Override
+    public void onOwnerExpired(ManagedShardSet shardSet, int index, long ttlMillis) {
+        markChanged(shardSet).unservedTimes.markUnserved(index, getNowMillis() - ttlMillis);
+    }
+
+    @Override
     public void onSetDropped(ManagedShardSet shardSet) {
         SetFollower follower = followers.remove(shardSet);
         if (follower != null) {
             follower.planner.close();
+            follower.addStatistics(droppedStatistics, getNowMillis());
+            droppedStatistics.clearLoadRatio().clearOversizedShardCount().clearMaxUnservedMillis();
             changedSets.remove(follower);
             dueSets.remove(follower);
             waitingSets.remove(follower);
@@ -122,8 +137,51 @@ public final class PlanScheduler implements ShardSetObserver {
         }
     }
 
-    /** Passes renewals to the planners that wait for them. The next tick plans with them. */
-    public void onRenewed(List<SessionRef> references) {
+    /** Passes a renewal and its loads to the planners. The next tick plans with them. */
+    public void onRenewed(RenewSessionsRequest request) {
+        passRenewals(request.getSessionsList());
+        if (request.getShardLoadsCount() > 0 && ShardRequestValidator.findLoadError(request) == null) {
+            request.getShardLoadsList().forEach(this::passLoads);
+        }
+    }
+
+    private void passLoads(ShardLoadReport report) {
+        Session session = state.sessions.findSession(report.getSessionId(), 0);
+        SetFollower follower =
+                session == null ? null : findFollower(state.shardSets.getShardSets(session).get(report.getShardSet()));
+        if (session != null && follower != null) {
+            follower.passLoads(session, report, getNowMillis());
+            if (follower.planner.loads.hasLoads() != follower.hasLoggedLoads) {
+                dueSets.add(follower);
+            }
+        }
+    }
+
+    private @Nullable SetFollower findFollower(@Nullable ShardSet shardSet) {
+        return shardSet instanceof ManagedShardSet managedSet ? followers.get(managedSet) : null;
+    }
+
+    /** Returns the totals of all sets. */
+    public ShardStatistics computeStatistics() {
+        ShardStatistics.Builder statistics = droppedStatistics.clone();
+        followers.values().forEach(follower -> follower.addStatistics(statistics, getNowMillis()));
+        return statistics.build();
+    }
+
+    /** Returns {@code info}, the description of {@code shardSet}, with what only this primary knows. */
+    public ShardSetInfo addStatistics(ShardSet shardSet, ShardSetInfo info) {
+        SetFollower follower = findFollower(shardSet);
+        if (follower == null) {
+            return info;
+        }
+        ShardSetInfo.Builder extended = info.toBuilder();
+        follower.addStatistics(extended.getStatisticsBuilder(), getNowMillis());
+        follower.planner.loads.addLoads(extended);
+        follower.unservedTimes.addTimes(extended, getNowMillis());
+        return extended.build();
+    }
+
+    private void passRenewals(List<SessionRef> references) {
         if (setsAwaitingRenewals.isEmpty()) {
             return;
         }
@@ -133,8 +191,7 @@ public final class PlanScheduler implements ShardSetObserver {
                 continue;
             }
             for (ShardSet shardSet : state.shardSets.getShardSets(session).values()) {
-                SetFollower follower =
-                        shardSet instanceof ManagedShardSet managedSet ? followers.get(managedSet) : null;
+                SetFollower follower = findFollower(shardSet);
                 if (follower != null && follower.planner.recordRenewal(session.id)) {
                     dueSets.add(follower);
                 }
@@ -222,7 +279,7 @@ public final class PlanScheduler implements ShardSetObserver {
         while (!changedSets.isEmpty() && remainingCount > 0) {
             SetFollower follower = changedSets.getFirst();
             remainingCount -= follower.passChanges(nowMillis, remainingCount);
-            if (follower.changedIndexes.isEmpty()) {
+            if (!follower.hasChanges()) {
                 dueSets.add(changedSets.removeFirst());
             }
         }
@@ -237,8 +294,10 @@ public final class PlanScheduler implements ShardSetObserver {
             SetFollower follower = dueSets.removeFirst();
             List<ShardDecision> decisions =
                     follower.planner.plan(nowMillis, MAX_PENDING_DECISIONS - pendingDecisionCount);
-            if (!decisions.isEmpty()) {
+            if (!decisions.isEmpty() || follower.planner.loads.hasLoads() != follower.hasLoggedLoads) {
+                follower.hasLoggedLoads = follower.planner.loads.hasLoads();
                 plan.addShardSets(ShardSetPlan.newBuilder()
+                        .setHasLoads(follower.hasLoggedLoads)
                         .setShardSet(follower.shardSet.name)
                         .addAllDecisions(decisions));
                 planners.add(follower.planner);

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.format.ShardDecision;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import java.util.List;
@@ -7,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard in the planner's model: its replicated state, and the placement that the planner intends. */
 final class PlannedShard {
+    /** The load of an average shard, and of each shard without a report. */
+    static final int MEAN_LOAD = 1000;
+
+    /** Idle shards count a little, or one worker would get them all. */
+    static final int MIN_LOAD = MEAN_LOAD / 100;
+
+    static final int MAX_LOAD = MEAN_LOAD * Limits.MAX_SHARD_COUNT;
+
     final int index;
     ShardView view = ShardView.UNASSIGNED;
 
@@ -29,6 +38,9 @@ final class PlannedShard {
 
     /** The ids of the workers that had to give the shard up. An earlier one has precedence when they return. */
     List<Long> formerWorkerIds = List.of();
+
+    /** Relative to {@link #MEAN_LOAD}. An integer, so that sums do not drift. */
+    int load = MEAN_LOAD;
 
     /** The tier under which the assignee stores the shard. */
     byte tier;

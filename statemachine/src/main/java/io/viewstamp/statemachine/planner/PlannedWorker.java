@@ -5,6 +5,7 @@ import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** A worker in the planner's model. Call {@link WorkerOrder#invalidate} before any change that can affect its rank. */
 final class PlannedWorker {
@@ -24,8 +25,18 @@ final class PlannedWorker {
     WorkerView view;
     NamespaceLoads.Total total = new NamespaceLoads.Total();
 
-    /** The shards that an operator has moved away, minus those moved here. Balancing does not compensate for them. */
-    int moveOffset;
+    /** The sum of the loads of {@link #shards}. */
+    long assignedLoad;
+
+    /** The load that an operator has moved away, minus that moved here. Balancing does not compensate for it. */
+    long moveOffset;
+
+    final ImbalanceTimer imbalanceTimer = new ImbalanceTimer();
+
+    // LoadShares computes these.
+
+    int heaviestShardLoad;
+    long fixedLoad;
 
     /** Set by {@link DuplicateWorkers}. */
     boolean isBalancingDeferred;
@@ -33,7 +44,11 @@ final class PlannedWorker {
     /** Set by {@link Rollout}: the worker is new, and waits for the shards of one that leaves. */
     boolean awaitsLeave;
 
-    boolean isRanked;
+    /** Null while {@link WorkerOrder} has not ranked the worker. */
+    WorkerOrder.@Nullable Rank rank;
+
+    /** Its {@link #total} lists the worker among those whose rank depends on it. */
+    boolean isListedInTotal;
 
     PlannedWorker(WorkerView view, WorkerOrder order) {
         this.view = view;
@@ -45,8 +60,12 @@ final class PlannedWorker {
     }
 
     /** Returns the load that balancing evens out. */
-    int getLoad() {
-        return shards.getCount() + moveOffset;
+    long getLoad() {
+        return assignedLoad + moveOffset;
+    }
+
+    int getWeight() {
+        return view.capacity().weight();
     }
 
     int getLoadInOtherSets() {

@@ -25,6 +25,9 @@ final class SetPlanner {
     /** Bounds the time for which one call occupies the event loop. */
     private static final int MAX_REVIEWS_PER_CALL = 16_384;
 
+    static final int MAX_RANKS_PER_CALL = 4096;
+
+    final LoadPlanner loads;
     private final Placement placement;
     private final PlacementRules rules;
     private final CountBalancer balancer;
@@ -49,8 +52,9 @@ final class SetPlanner {
     private long nextMoveMillis = Long.MIN_VALUE;
     private long nextPlanMillis = NEVER;
 
-    SetPlanner(NamespaceLoads loads) {
-        placement = new Placement(loads);
+    SetPlanner(NamespaceLoads namespaceLoads) {
+        placement = new Placement(namespaceLoads);
+        loads = new LoadPlanner(placement);
         rules = new PlacementRules(placement);
         balancer = new CountBalancer(placement);
         writer = new DecisionWriter(placement);
@@ -69,7 +73,6 @@ final class SetPlanner {
     /** Adds a worker that had joined before this planner started. */
     void restoreWorker(WorkerView view, long nowMillis) {
         PlannedWorker worker = placement.addWorker(view);
-        changedWorkers.add(worker);
         rollout.countMember(worker, 1);
         writer.updateWorker(worker);
         if (view.memberId() != 0) {
@@ -82,8 +85,8 @@ final class SetPlanner {
     }
 
     /** Defers balancing as after one join, because the previous planner may have had an open join window. */
-    void deferBalancing(long nowMillis) {
-        joins.addJoin(nowMillis, placement.getShardCount(), false);
+    void deferBalancing(long nowMillis, int shardCount) {
+        joins.addJoin(nowMillis, shardCount, false);
     }
 
     void updateWorker(WorkerView view, long nowMillis) {
@@ -184,9 +187,10 @@ final class SetPlanner {
     /** Returns at most {@code maxCount} decisions, which the caller must log in order. */
     List<ShardDecision> plan(long nowMillis, int maxCount) {
         nextPlanMillis = nowMillis;
-        if (!tryReviewChanges()) {
+        if (!placement.order.tryUpdateRanks(MAX_RANKS_PER_CALL) || !tryReviewChanges()) {
             return List.of();
         }
+        loads.updateLoads(nowMillis, memberCount > 0);
         boolean hasPlaceableShards =
                 !joins.delaysPlacement(nowMillis) && balancer.placeFreeShards(maxCount) == maxCount;
         List<ShardDecision> decisions = new ArrayList<>();
@@ -225,7 +229,7 @@ final class SetPlanner {
 
     /** Returns when {@link #plan} must be called again if no view changes, or {@link #NEVER}. */
     long getNextPlanMillis() {
-        return nextPlanMillis;
+        return Math.min(nextPlanMillis, loads.reports.getNextSweepMillis());
     }
 
     void close() {
@@ -233,6 +237,7 @@ final class SetPlanner {
     }
 
     private boolean tryReviewChanges() {
+        changedWorkers.forEach(rules::limitReturningShards);
         int index = unreviewedIndexes.length();
         for (int count = 0; count < MAX_REVIEWS_PER_CALL && !unreviewedIndexes.isEmpty(); count++) {
             index = unreviewedIndexes.previousSetBit(index - 1);
@@ -260,7 +265,8 @@ final class SetPlanner {
         if (nowMillis < nextMoveMillis) {
             return nextMoveMillis;
         }
-        for (int stepCount = 0; stepCount < MAX_MOVES_PER_INTERVAL; stepCount++) {
+        boolean areLoadsBalanced = loads.tryFinishMoves(MAX_MOVES_PER_INTERVAL, nowMillis);
+        for (int stepCount = 0; areLoadsBalanced && stepCount < MAX_MOVES_PER_INTERVAL; stepCount++) {
             if (!balancer.tryImprove()) {
                 if (newWorkers.isEmpty()) {
                     return waitEndMillis;

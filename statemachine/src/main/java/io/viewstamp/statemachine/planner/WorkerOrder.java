@@ -3,12 +3,17 @@ package io.viewstamp.statemachine.planner;
 import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.statemachine.shards.Worker.Availability;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.SequencedCollection;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,48 +24,65 @@ import org.jspecify.annotations.Nullable;
  * with fewer shards in other sets, and then to the preferred one.
  */
 final class WorkerOrder {
-    private static final Comparator<PlannedWorker> TIE_ORDER =
-            Comparator.comparingInt(PlannedWorker::getLoadInOtherSets).thenComparing(PlannedWorker.BY_PREFERENCE);
-    private static final Comparator<PlannedWorker> RECEIVER_ORDER = Comparator.<PlannedWorker, Availability>comparing(
-                    worker -> worker.view.availability())
-            .thenComparing((first, second) -> compareMarginalCosts(first, 1, second, 1))
-            .thenComparing(TIE_ORDER);
-    private static final Comparator<PlannedWorker> BY_LAST_SHARD_COST =
-            (first, second) -> compareMarginalCosts(first, -1, second, -1);
-    private static final Comparator<PlannedWorker> DONOR_ORDER =
-            BY_LAST_SHARD_COST.thenComparing(TIE_ORDER).reversed();
+    /** The sort keys of a worker, copied so that a comparison reads only two objects. */
+    record Rank(
+            Availability availability,
+            double nextShardCost,
+            double lastShardCost,
+            int shardCountInOtherSets,
+            long preference,
+            long workerId) {}
 
     /** The candidates for the indexes below one limit. */
     private static final class Candidates {
         /** The workers with exactly this index limit that have capacity, and accept moves. */
-        final TreeSet<PlannedWorker> receivers = new TreeSet<>(RECEIVER_ORDER);
+        final TreeMap<Rank, PlannedWorker> receivers = new TreeMap<>(WorkerOrder::compareReceivers);
 
         /** The other such workers, which receive only free shards. */
-        final TreeSet<PlannedWorker> restrictedReceivers = new TreeSet<>(RECEIVER_ORDER);
+        final TreeMap<Rank, PlannedWorker> restrictedReceivers = new TreeMap<>(WorkerOrder::compareReceivers);
 
         /** All workers that have a movable shard below this limit. */
-        final TreeSet<PlannedWorker> donors = new TreeSet<>(DONOR_ORDER);
+        final TreeMap<Rank, PlannedWorker> donors = new TreeMap<>(WorkerOrder::compareDonors);
 
         int workerCount;
     }
 
     private final Set<PlannedWorker> workers = new LinkedHashSet<>();
-    private Set<PlannedWorker> unrankedWorkers = new LinkedHashSet<>();
+    private final SequencedSet<PlannedWorker> unrankedWorkers = new LinkedHashSet<>();
 
     /** Has several entries only while members cannot follow a resize. */
     private final TreeMap<Integer, Candidates> candidatesByIndexLimit = new TreeMap<>();
 
-    /** Compares the costs of the next shard, for an offset of 1, or of the last one, for -1. */
-    private static int compareMarginalCosts(
-            PlannedWorker first, int firstOffset, PlannedWorker second, int secondOffset) {
-        return Long.compare(
-                (2L * first.getLoad() + firstOffset) * second.view.capacity().weight(),
-                (2L * second.getLoad() + secondOffset) * first.view.capacity().weight());
+    private static int compareReceivers(Rank first, Rank second) {
+        int result = first.availability().compareTo(second.availability());
+        result = result != 0 ? result : Double.compare(first.nextShardCost(), second.nextShardCost());
+        return result != 0 ? result : breakTie(first, second);
     }
 
-    /** Returns the sign of the change of the cost if one shard moves from {@code donor} to {@code receiver}. */
+    private static int compareDonors(Rank first, Rank second) {
+        int result = Double.compare(second.lastShardCost(), first.lastShardCost());
+        return result != 0 ? result : -breakTie(first, second);
+    }
+
+    private static int breakTie(Rank first, Rank second) {
+        int result = Integer.compare(first.shardCountInOtherSets(), second.shardCountInOtherSets());
+        result = result != 0 ? result : Long.compare(first.preference(), second.preference());
+        return result != 0 ? result : Long.compare(first.workerId(), second.workerId());
+    }
+
+    /** Returns the cost of one more average shard, for a sign of 1, or of the last one, for -1. Equal costs are exact. */
+    private static double computeMarginalCost(PlannedWorker worker, int sign) {
+        return (2.0 * worker.getLoad() + sign * PlannedShard.MEAN_LOAD) / worker.getWeight();
+    }
+
+    /** Returns the sign of the change of the cost if an average shard moves from {@code donor} to {@code receiver}. */
     static int evaluateMove(PlannedWorker donor, PlannedWorker receiver) {
-        return compareMarginalCosts(receiver, 1, donor, -1);
+        return Double.compare(computeMarginalCost(receiver, 1), computeMarginalCost(donor, -1));
+    }
+
+    /** Returns the workers in the order in which they were added. */
+    Collection<PlannedWorker> getWorkers() {
+        return workers;
     }
 
     void addWorker(PlannedWorker worker) {
@@ -83,44 +105,52 @@ final class WorkerOrder {
     }
 
     static void invalidate(PlannedWorker worker) {
-        if (worker.isRanked) {
-            worker.total.invalidateRanks();
+        Rank rank = worker.rank;
+        if (rank != null) {
+            WorkerOrder order = worker.order;
+            order.getReceivers(worker).remove(rank);
+            order.candidatesByIndexLimit.values().forEach(candidates -> candidates.donors.remove(rank));
+            worker.rank = null;
+            order.unrankedWorkers.add(worker);
         }
-    }
-
-    /** Only for {@link NamespaceLoads.Total}, which lists the ranked workers. */
-    void unrank(PlannedWorker worker) {
-        getReceivers(worker).remove(worker);
-        candidatesByIndexLimit.values().forEach(candidates -> candidates.donors.remove(worker));
-        worker.isRanked = false;
-        unrankedWorkers.add(worker);
     }
 
     private Candidates getCandidates(PlannedWorker worker) {
         return requireNonNull(candidatesByIndexLimit.get(worker.getIndexLimit()));
     }
 
-    private NavigableSet<PlannedWorker> getReceivers(PlannedWorker worker) {
+    private NavigableMap<Rank, PlannedWorker> getReceivers(PlannedWorker worker) {
         return worker.acceptsMoves() ? getCandidates(worker).receivers : getCandidates(worker).restrictedReceivers;
     }
 
-    private void updateRanks() {
-        if (!unrankedWorkers.isEmpty()) {
-            unrankedWorkers.forEach(this::rankWorker);
-            // Clearing a hash set takes time proportional to the largest size that it ever had.
-            unrankedWorkers = new LinkedHashSet<>();
+    /** Ranks up to {@code maxCount} changed workers ahead of a query. Returns true if none remains. */
+    boolean tryUpdateRanks(int maxCount) {
+        for (int count = 0; count < maxCount && !unrankedWorkers.isEmpty(); count++) {
+            rankWorker(unrankedWorkers.removeFirst());
         }
+        return unrankedWorkers.isEmpty();
+    }
+
+    private void updateRanks() {
+        tryUpdateRanks(Integer.MAX_VALUE);
     }
 
     private void rankWorker(PlannedWorker worker) {
-        worker.isRanked = true;
+        Rank rank = new Rank(
+                worker.view.availability(),
+                computeMarginalCost(worker, 1),
+                computeMarginalCost(worker, -1),
+                worker.getLoadInOtherSets(),
+                worker.view.preference(),
+                worker.getId());
+        worker.rank = rank;
         worker.total.addRankedWorker(worker);
         if (worker.isAtLeast(Availability.BACKING_OFF) && worker.hasCapacity()) {
-            getReceivers(worker).add(worker);
+            getReceivers(worker).put(rank, worker);
         }
         candidatesByIndexLimit.forEach((indexLimit, candidates) -> {
             if (worker.isAtLeast(Availability.STUCK) && worker.shards.findMovableIndex(indexLimit) != ShardTiers.NONE) {
-                candidates.donors.add(worker);
+                candidates.donors.put(rank, worker);
             }
         });
     }
@@ -154,15 +184,33 @@ final class WorkerOrder {
     }
 
     private static @Nullable PlannedWorker selectBetter(
-            @Nullable PlannedWorker best, NavigableSet<PlannedWorker> receivers) {
-        return !receivers.isEmpty() && (best == null || RECEIVER_ORDER.compare(receivers.first(), best) < 0)
-                ? receivers.first()
+            @Nullable PlannedWorker best, NavigableMap<Rank, PlannedWorker> receivers) {
+        return !receivers.isEmpty() && (best == null || compareReceivers(receivers.firstKey(), getRank(best)) < 0)
+                ? receivers.firstEntry().getValue()
                 : best;
     }
 
-    /** Returns the workers with a movable shard that {@code receiver} accepts, the most loaded first. */
-    NavigableSet<PlannedWorker> getDonors(PlannedWorker receiver) {
+    private static Rank getRank(PlannedWorker worker) {
+        return requireNonNull(worker.rank);
+    }
+
+    /** Returns the best {@code maxCount} workers other than {@code donor} that have capacity and accept moves. */
+    List<PlannedWorker> listMoveReceivers(PlannedWorker donor, int maxCount) {
         updateRanks();
-        return getCandidates(receiver).donors;
+        List<PlannedWorker> best = new ArrayList<>();
+        for (Candidates candidates : candidatesByIndexLimit.values()) {
+            candidates.receivers.values().stream()
+                    .filter(worker -> !worker.equals(donor))
+                    .limit(maxCount)
+                    .forEach(best::add);
+        }
+        best.sort(Comparator.comparing(WorkerOrder::getRank, WorkerOrder::compareReceivers));
+        return best.subList(0, Math.min(maxCount, best.size()));
+    }
+
+    /** Returns the workers with a movable shard that {@code receiver} accepts, the most loaded first. */
+    SequencedCollection<PlannedWorker> getDonors(PlannedWorker receiver) {
+        updateRanks();
+        return getCandidates(receiver).donors.sequencedValues();
     }
 }

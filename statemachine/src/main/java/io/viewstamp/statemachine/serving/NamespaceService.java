@@ -6,6 +6,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
@@ -343,6 +344,13 @@ public final class NamespaceService implements GroupService {
     @Override
     public NamespaceInfo getInfo() {
         return state.getInfo(context.getNanoTime());
+    }
+
+    @Override
+    public @Nullable ShardStatistics computeShardStatistics() {
+        return primary == null || state.shardSets.getShardSetCount() == 0
+                ? null
+                : primary.getPlanScheduler().computeStatistics();
     }
 
     @Override

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.GetSessionRequest;
+import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.ListShardSetsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
@@ -25,6 +27,7 @@ import io.viewstamp.statemachine.keys.ResponseLimit;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.shards.ShardSet;
 import io.viewstamp.statemachine.watch.ResponseStream;
 import io.viewstamp.statemachine.watch.StreamTable;
 import io.viewstamp.statemachine.watch.Watches;
@@ -271,10 +274,7 @@ final class Reads {
             case GET_LEADER ->
                 response.setLeader(
                         state.elections.getLeaderInfo(request.getGetLeader().getElection(), revision));
-            case GET_SHARD_SET ->
-                response.setGetShardSet(state.shardSets
-                        .getShardSet(request.getGetShardSet().getShardSet())
-                        .toInfo(revision));
+            case GET_SHARD_SET -> response.setGetShardSet(describeShardSet(request.getGetShardSet(), revision));
             case LIST_SHARD_SETS ->
                 response.setListShardSets(ListShardSetsResponse.newBuilder()
                         .setRevision(revision)
@@ -286,6 +286,13 @@ final class Reads {
                 response.setListSessions(SessionLister.listSessions(state, request.getListSessions()));
             default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " is not a read");
         };
+    }
+
+    private ShardSetInfo describeShardSet(GetShardSetRequest request, long revision) {
+        ShardSet shardSet = state.shardSets.getShardSet(request.getShardSet());
+        return request.getWithStatistics()
+                ? primary.get().getPlanScheduler().addStatistics(shardSet, shardSet.toInfo(revision))
+                : shardSet.toInfo(revision);
     }
 
     void beforeApplyStep() {

@@ -42,6 +42,7 @@ import io.viewstamp.statemachine.planner.PlanScheduler;
 import io.viewstamp.statemachine.sessions.RenewalRecord;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTimers;
+import io.viewstamp.statemachine.shards.ShardRequestValidator;
 import io.viewstamp.statemachine.tickets.TicketTable;
 import io.viewstamp.statemachine.work.WorkBudget;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -134,6 +135,10 @@ final class WriteProcessor implements PrimaryInputs {
         return tickets;
     }
 
+    PlanScheduler getPlanScheduler() {
+        return planScheduler;
+    }
+
     static boolean canHandle(ClientRequest request) {
         return switch (request.getBodyCase()) {
             case WRITE, RENEW_SESSIONS, REPORT_EXIT, ACQUIRE_TICKET, RETURN_TICKET -> true;
@@ -212,6 +217,7 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     private void answerAfterConfirmation(Request request, Caller caller) {
+        planScheduler.onRenewed(request.getRenewSessions());
         if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
             throw RequestException.newOverloaded(
                     MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");
@@ -365,6 +371,8 @@ final class WriteProcessor implements PrimaryInputs {
                 Session session = state.sessions.findSession(reference);
                 response.addTtlMillis(session == null ? 0 : session.ttlMillis);
             }
+            response.setLoadError(
+                    Objects.requireNonNullElse(ShardRequestValidator.findLoadError(request.getRenewSessions()), ""));
             caller.send(Response.newBuilder()
                     .setId(request.getId())
                     .setRenewSessions(response)

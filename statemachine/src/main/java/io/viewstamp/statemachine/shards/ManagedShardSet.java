@@ -20,6 +20,7 @@ import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -63,6 +64,9 @@ public final class ManagedShardSet extends ShardSet {
 
     /** By session id. */
     private final TreeMap<Long, ShardMember> members = new TreeMap<>();
+
+    /** As {@link #members}. Each grant and each view of a shard looks up its owner, which costs 14 cache misses in a large tree. */
+    private final Long2ObjectOpenHashMap<ShardMember> membersBySessionId = new Long2ObjectOpenHashMap<>(0);
 
     ManagedShardSet(String name, int shardCount, ShardSets table) {
         super(name, table);
@@ -192,7 +196,7 @@ public final class ManagedShardSet extends ShardSet {
     }
 
     public ShardMember getMember(Session session) {
-        return requireNonNull(members.get(session.id));
+        return requireNonNull(membersBySessionId.get(session.id));
     }
 
     @Override
@@ -302,6 +306,7 @@ public final class ManagedShardSet extends ShardSet {
             throw new IllegalStateException(
                     "session_id=" + session.id + " is a member of shard_set=" + name + " already");
         }
+        membersBySessionId.put(session.id, member);
         registerMember(session, settings.getValue());
         table.budget.addBytes(member.getLabelBytes());
         return member;
@@ -325,6 +330,7 @@ public final class ManagedShardSet extends ShardSet {
         member.isExpired = isExpired;
         startLeaving(member);
         members.remove(session.id);
+        membersBySessionId.remove(session.id);
         unregisterMember(session, member.settings.getValue());
         table.budget.addBytes(-member.getLabelBytes());
         restartRetentionTimer();

@@ -8,8 +8,11 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.ShardSetSettings;
+import io.viewstamp.protocol.RenewSessionsRequest;
+import io.viewstamp.protocol.ShardLoadReport;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.ElectionRequestValidator;
+import org.jspecify.annotations.Nullable;
 
 /** The checks of requests to shard sets that need no state. */
 public final class ShardRequestValidator {
@@ -72,6 +75,31 @@ public final class ShardRequestValidator {
     public static void validateReport(ReportPreparationsRequest request) {
         validateName(request.getShardSet());
         checkBounds("results count", request.getResultsCount(), 0, Limits.MAX_SHARD_COUNT);
+    }
+
+    /** Returns why the loads of {@code request} must be ignored, or null. The renewal is valid in either case. */
+    public static @Nullable String findLoadError(RenewSessionsRequest request) {
+        int loadCount = 0;
+        for (ShardLoadReport report : request.getShardLoadsList()) {
+            loadCount += report.getLoadsCount();
+            if (loadCount > Limits.MAX_LOADS_PER_RENEWAL) {
+                return "shard_loads has more than " + Limits.MAX_LOADS_PER_RENEWAL + " loads";
+            }
+            if (report.getShardsCount() == 0 || report.getShardsCount() != report.getLoadsCount()) {
+                return "a report has " + report.getShardsCount() + " shards and " + report.getLoadsCount() + " loads";
+            }
+            for (int position = 0; position < report.getLoadsCount(); position++) {
+                float load = report.getLoads(position);
+                long shard = Integer.toUnsignedLong(report.getShards(position));
+                if (shard >= Limits.MAX_SHARD_COUNT) {
+                    return "shard=" + shard + " is not below " + Limits.MAX_SHARD_COUNT;
+                }
+                if (!Float.isFinite(load) || load < 0) {
+                    return "load=" + load + " of shard=" + shard + " is negative or not finite";
+                }
+            }
+        }
+        return null;
     }
 
     private static void validateWorkerName(String name) {

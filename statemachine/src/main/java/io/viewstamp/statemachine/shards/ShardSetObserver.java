@@ -16,4 +16,7 @@ public interface ShardSetObserver {
     default void onWorkerChanged(ManagedShardSet shardSet, long workerId) {}
 
     default void onShardChanged(ManagedShardSet shardSet, int index) {}
+
+    /** The owner of the shard has ended without a release, because its session with {@code ttlMillis} has expired. */
+    default void onOwnerExpired(ManagedShardSet shardSet, int index, long ttlMillis) {}
 }

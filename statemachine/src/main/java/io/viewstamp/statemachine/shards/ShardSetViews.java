@@ -109,6 +109,11 @@ public final class ShardSetViews {
                 shardSet.table.settings.getSettings(shardSet.name));
     }
 
+    /** Returns what the latest plan for the set has stored. */
+    public static boolean hasLoads(ManagedShardSet shardSet) {
+        return shardSet.hasLoads;
+    }
+
     public static long[] listWorkerIds(ManagedShardSet shardSet) {
         return shardSet.workers.getWorkers().stream()
                 .mapToLong(worker -> worker.id)

@@ -11,6 +11,7 @@ import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.elections.Elections;
 import io.viewstamp.statemachine.elections.GrantChanges;
@@ -310,7 +311,12 @@ public final class ShardSets {
     }
 
     private void removeMember(ShardSet shardSet, Session session, boolean isExpired) {
-        shardSet.getOwnedShards(session).forEach(election -> shardSet.endGrant(election, null));
+        for (Election election : shardSet.getOwnedShards(session)) {
+            shardSet.endGrant(election, null);
+            if (isExpired && shardSet instanceof ManagedShardSet managedSet) {
+                observer.onOwnerExpired(managedSet, election.shardIndex, session.ttlMillis);
+            }
+        }
         shardSet.removeMember(session, isExpired);
         markDirty(shardSet);
     }

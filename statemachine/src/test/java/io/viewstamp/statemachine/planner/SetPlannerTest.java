@@ -90,6 +90,21 @@ class SetPlannerTest {
         assertThat(runs.getFirst()).hasSizeGreaterThanOrEqualTo(400).isEqualTo(runs.getLast());
     }
 
+    @Test
+    void newPlannerRanksItsWorkersInBoundedSteps() {
+        SetPlanner planner = new SetPlanner(new NamespaceLoads());
+        planner.updateSet(new SetView(1, 1, 20_000, ShardSetSettings.getDefaultInstance()));
+        for (int id = 1; id <= 20_000; id++) {
+            planner.restoreWorker(createWorker(id, true), 0);
+        }
+        int emptyPlanCount = 0;
+        while (planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS).isEmpty()) {
+            assertThat(planner.getNextPlanMillis()).isZero();
+            emptyPlanCount++;
+        }
+        assertThat(emptyPlanCount).isEqualTo(20_000 / SetPlanner.MAX_RANKS_PER_CALL);
+    }
+
     /** Allocated bytes measure the work independently of the machine's load. */
     @Test
     void failureInTheLargestSetCostsAsLittleAsInASmallOne() {

@@ -39,6 +39,20 @@ class ShardWorkerFaultTest {
     }
 
     @Test
+    void returningWorkerGetsNoMoreThanItsShare() {
+        TestFleet.Member first = fleet.start(2).getFirst();
+        List<Integer> formerShards = first.getShards();
+        first.close();
+        fleet.start(4, name -> fleet.createJoin("new-" + name));
+
+        TestFleet.Member returned = fleet.start(1).getFirst();
+
+        assertThat(returned.grantTimesMillis).hasSize(2);
+        assertThat(returned.getShards()).isSubsetOf(formerShards);
+        assertThat(fleet.getLoads()).containsOnly(2);
+    }
+
+    @Test
     void setStaysListedAfterItsLastWorkerHasFailed() {
         fleet.start(1).getFirst().leaveAfterFailure();
         assertThat(fleet.getTotals().getUnownedShardCount()).isEqualTo(12);

@@ -1,0 +1,159 @@
+package io.viewstamp.statemachine.planner;
+
+import io.viewstamp.protocol.Limits;
+
+/**
+ * Smooths the reported loads of one set, and copies them into its {@link Placement} in periodic sweeps. A report only
+ * writes to arrays, so it costs no ranking. A set without reports allocates none of them.
+ */
+final class ShardLoads {
+    /** A live client renews at least three times in this time. Without any report for as long, the set balances counts. */
+    static final long SET_TIMEOUT_MILLIS = Limits.MAX_CANDIDATE_TTL_MILLIS;
+
+    /** A shard that is not reported for this long counts as average again. */
+    private static final int SHARD_TIMEOUT_MILLIS = 10 * 60_000;
+
+    /** Longer than the longest renewal interval. */
+    private static final long COVERAGE_INTERVAL_MILLIS = 25_000;
+
+    /** If fewer shards than this get their first report in a coverage interval, the others are not going to be reported. */
+    private static final double MIN_COVERAGE_GROWTH = 0.05;
+
+    private static final long MIN_SWEEP_INTERVAL_MILLIS = 1000;
+    private static final int SHARDS_PER_INTERVAL_MILLISECOND = 16;
+    private static final int MAX_UPDATES_PER_STEP = 2048;
+
+    /** A smaller relative change of a load is not worth ranking its worker again. */
+    private static final double MIN_RELATIVE_CHANGE = 0.015;
+
+    private static final int NO_SWEEP = -1;
+
+    private final Placement placement;
+
+    private LoadAverages averages = new LoadAverages();
+    private long lastReportMillis;
+    private long coverageCheckMillis;
+    private int checkedReportCount;
+    private boolean isComplete;
+    private double meanLoad;
+    private int sweepIndex = NO_SWEEP;
+    private long nextSweepMillis = SetPlanner.NEVER;
+
+    ShardLoads(Placement placement) {
+        this.placement = placement;
+    }
+
+    /** Switches the set from counts to loads. No move for balance is due until {@link #isComplete}. */
+    void enableLoads(long nowMillis) {
+        placement.hasLoads = true;
+        isComplete = false;
+        checkedReportCount = 0;
+        lastReportMillis = nowMillis;
+        coverageCheckMillis = nowMillis + COVERAGE_INTERVAL_MILLIS;
+        nextSweepMillis = nowMillis;
+    }
+
+    void recordLoad(int index, float load, int shardCount, long nowMillis) {
+        averages.addLoad(index, load, shardCount, nowMillis);
+        lastReportMillis = nowMillis;
+    }
+
+    /** Returns the smoothed load in the workers' unit, or NaN. */
+    float getSmoothedLoad(int index) {
+        return averages.getAverage(index);
+    }
+
+    /** Returns the mean of the reported shards at the last sweep, which is also the load of an unreported one. */
+    double getMeanLoad() {
+        return meanLoad;
+    }
+
+    /** Returns true once this planner has had a report of every shard that is going to have one. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Returns when {@link #tryFinishSweep} must be called, or {@link SetPlanner#NEVER}. */
+    long getNextSweepMillis() {
+        return nextSweepMillis;
+    }
+
+    /** Runs one bounded step of the sweep that is due, if any. Returns true if that step has completed it. */
+    boolean tryFinishSweep(long nowMillis, boolean hasMembers) {
+        if (nowMillis < nextSweepMillis) {
+            return false;
+        }
+        if (sweepIndex == NO_SWEEP) {
+            // The loads of a stopped deployment are the best estimate for its restart.
+            lastReportMillis = hasMembers ? lastReportMillis : nowMillis;
+            startSweep(nowMillis);
+        }
+        for (int count = 0; sweepIndex < placement.shards.size(); sweepIndex++) {
+            if (tryUpdateLoad(placement.shards.get(sweepIndex)) && ++count == MAX_UPDATES_PER_STEP) {
+                return false;
+            }
+        }
+        sweepIndex = NO_SWEEP;
+        nextSweepMillis = placement.hasLoads
+                ? nowMillis + MIN_SWEEP_INTERVAL_MILLIS + placement.shards.size() / SHARDS_PER_INTERVAL_MILLISECOND
+                : SetPlanner.NEVER;
+        return true;
+    }
+
+    /** Returns true between the steps of a sweep, while only a part of the placement has the new loads. */
+    boolean isSweeping() {
+        return sweepIndex != NO_SWEEP;
+    }
+
+    private void startSweep(long nowMillis) {
+        sweepIndex = 0;
+        if (nowMillis - lastReportMillis > SET_TIMEOUT_MILLIS) {
+            placement.hasLoads = false;
+            averages = new LoadAverages();
+        }
+        averages.removeLoads(placement.getShardCount(), nowMillis - SHARD_TIMEOUT_MILLIS);
+        double totalLoad = 0;
+        int reportedCount = 0;
+        for (int index = 0; index < placement.getShardCount(); index++) {
+            float load = averages.getAverage(index);
+            if (!Float.isNaN(load)) {
+                totalLoad += load;
+                reportedCount++;
+            }
+        }
+        meanLoad = reportedCount == 0 ? 0 : totalLoad / reportedCount;
+        if (!isComplete && reportedCount > 0) {
+            checkCoverage(reportedCount, nowMillis);
+        }
+    }
+
+    private void checkCoverage(int reportedCount, long nowMillis) {
+        isComplete = placement.shards.stream()
+                .noneMatch(shard -> shard.view.ownerId() != 0 && Float.isNaN(getSmoothedLoad(shard.index)));
+        if (nowMillis >= coverageCheckMillis) {
+            isComplete |= reportedCount - checkedReportCount < MIN_COVERAGE_GROWTH * placement.getShardCount();
+            checkedReportCount = reportedCount;
+            coverageCheckMillis = nowMillis + COVERAGE_INTERVAL_MILLIS;
+        }
+    }
+
+    private boolean tryUpdateLoad(PlannedShard shard) {
+        float smoothedLoad = getSmoothedLoad(shard.index);
+        int load;
+        if (Float.isNaN(smoothedLoad)) {
+            load = PlannedShard.MEAN_LOAD;
+        } else {
+            // While all loads are 0, the earlier ones stay, so an idle period moves nothing.
+            double relativeLoad = meanLoad == 0 ? shard.load : smoothedLoad / meanLoad * PlannedShard.MEAN_LOAD;
+            if (Math.abs(relativeLoad - shard.load) < MIN_RELATIVE_CHANGE * shard.load) {
+                return false;
+            }
+            load = Math.clamp(Math.round(relativeLoad), PlannedShard.MIN_LOAD, PlannedShard.MAX_LOAD);
+        }
+        if (load == shard.load) {
+            return false;
+        }
+        placement.setLoad(shard, load);
+        return true;
+    }
+}
