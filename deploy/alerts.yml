@@ -31,6 +31,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A worker does not release a shard. Restart or evict it. viewstamp_shards_stuck shows the primary of its namespace.
+      - alert: ViewstampShardLoadUneven
+        # The window covers the reports that a new primary has to wait for.
+        expr: max(max_over_time(viewstamp_shard_load_ratio[2m])) > 1.25
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Balancing cannot bring a worker near its share of the load. "viewstamp shards status SET --workers" shows it.
+      - alert: ViewstampShardOversized
+        expr: sum(max_over_time(viewstamp_shards_oversized[2m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: One shard has more load than a worker's whole share. "viewstamp shards status SET" marks it.
+      - alert: ViewstampShardStandbysMissing
+        expr: sum(viewstamp_shards_missing_standby) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: Shards have fewer standbys than configured, so a crash costs their whole warm-up. "viewstamp shards list" names the set.
       - alert: ViewstampNodeDown
         expr: up{job="viewstamp"} == 0
         for: 2m

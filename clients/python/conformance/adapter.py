@@ -259,6 +259,7 @@ class Adapter:
             instance_id=command.get("instance_id", ""),
             max_shards=command.get("max_shards"),
             weight=command.get("weight", 1),
+            key_hashing=command.get("key_hashing", False),
             release_timeout=command.get("release_timeout_ms", 30_000) / 1000,
         )
         listener = self.listeners[command["id"]] = RemoteListener(command["id"])
@@ -269,6 +270,9 @@ class Adapter:
     async def run_finish_callback(self, command: Json) -> None:
         listener = self.listeners[command["target"]]
         listener.running_callbacks.pop(command["callback"]).set_result(command["fail"])
+
+    async def run_report_load(self, command: Json) -> None:
+        self.objects[command["target"]].report_load(command["shard"], float(command["load"]))
 
     async def run_get_owned_shards(self, command: Json) -> Json:
         membership: aio.ShardMembership = self.objects[command["target"]]

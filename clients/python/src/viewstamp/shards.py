@@ -39,6 +39,8 @@ class ShardOptions:
     """Whether a shard moves at the release timeout, although its callback still runs."""
     resize_accepted: bool = True
     """Whether the worker takes indexes beyond the count with which it has joined."""
+    key_hashing: bool = False
+    """Whether the worker maps keys to shards with that count. The set then refuses any other."""
 
     def __post_init__(self) -> None:
         check_name("instance_id", self.instance_id)

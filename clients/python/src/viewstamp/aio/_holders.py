@@ -76,6 +76,8 @@ class ShardHolder:
         self.worker = worker
         # True from the start of `on_acquired`.
         self.is_started = False
+        # None until the application reports one.
+        self.load: float | None = None
         # Done when both callbacks have returned, or have been skipped.
         self.finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._lease = lease

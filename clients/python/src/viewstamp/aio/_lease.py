@@ -11,6 +11,7 @@ from viewstamp._core import clock
 from viewstamp._core.calls import UnaryCall
 from viewstamp._core.channel import Channel
 from viewstamp._core.nodes import logger
+from viewstamp.aio._loads import LoadCursor
 from viewstamp.errors import (
     NamespaceNotFoundError,
     NotAppliedError,
@@ -29,6 +30,9 @@ DRIFT_MARGIN_FRACTION = 0.1
 _MAX_SLEEP_SECONDS = 0.25
 
 _RENEWAL_RETRY_SECONDS = 0.05
+
+# Between the renewals of a session whose shard loads do not fit into one.
+_LOAD_REPORT_DELAY_SECONDS = 0.1
 
 # Holds the task of a shard's callback. Tasks that the callback creates inherit the value.
 shard_callback_task: contextvars.ContextVar[asyncio.Task[Any] | None] = contextvars.ContextVar(
@@ -60,6 +64,7 @@ class Lease:
         self.loss_listeners: dict[Callable[[LossReason], None], None] = {}
         # Called when a renewal has made grants usable again.
         self.recovery_listeners: set[Callable[[], None]] = set()
+        self.loads = LoadCursor(info.session_id)
         self._end_message = "it was closed"
         self._calls: set[UnaryCall] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -163,16 +168,21 @@ class Lease:
 
     async def _renew_periodically(self, last_send_time: float) -> None:
         while True:
-            await _sleep_until(last_send_time + self.ttl / 3)
+            due_time = last_send_time + self.ttl / 3
+            if self.loads.has_unsent_loads():
+                due_time = min(due_time, clock.get_time() + _LOAD_REPORT_DELAY_SECONDS)
+            await _sleep_until(due_time)
             last_send_time = await self._renew_session()
 
     async def _renew_session(self) -> float:
         """Returns the time before the first send of the renewal that was acknowledged."""
         start_time = clock.get_time()
+        load_reports = self.loads.take_reports()
         while True:
             send_time = clock.get_time()
             request = proto.Request()
             request.renew_sessions.sessions.append(self.reference)
+            request.renew_sessions.shard_loads.extend(load_reports)
             request.renew_sessions.delay_millis = min(int((send_time - start_time) * 1000), 2**31)
             try:
                 # An acknowledgement is worth less the older its send, so a late one is replaced.

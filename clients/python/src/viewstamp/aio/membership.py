@@ -1,6 +1,7 @@
 """One session's membership in a shard set, from the join to the confirmed leave."""
 
 import asyncio
+from collections.abc import Iterator
 from functools import partial
 from itertools import islice
 from typing import Self
@@ -9,6 +10,7 @@ from viewstamp import _proto as proto
 from viewstamp.aio._executor import run_callback
 from viewstamp.aio._holders import ShardHolder, ShardRegistry, Worker
 from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
+from viewstamp.aio._loads import check_load
 from viewstamp.aio._process import ProcessRecord
 from viewstamp.aio.leadership import Leadership
 from viewstamp.errors import InvalidArgumentError, NotAppliedError, OutcomeUnknownError
@@ -55,6 +57,7 @@ class ShardMembership:
         self._member_id = 0
         self._replaced_member_ids: set[int] = set()
         self._is_replaced = False
+        self._has_failed = False
         self._overdue_count = 0
         self._join_error: NotAppliedError | None = None
         self._joined = asyncio.Event()
@@ -77,6 +80,23 @@ class ShardMembership:
     def get_owned_shards(self) -> list[int]:
         return [shard for shard in sorted(self._holders.copy()) if self.is_owner(shard)]
 
+    def report_load(self, shard: int, load: float) -> None:
+        """Sets the present load of an owned shard, in any unit that all workers of the set share.
+
+        The value holds until the next call or the end of the grant. It has no effect if this
+        worker does not own `shard`.
+        """
+        checked_load = check_load(shard, load)
+        if (holder := self._holders.get(shard)) is not None:
+            holder.load = checked_load
+            self._lease.loads.sources[self._request.shard_set] = self._iterate_loads
+
+    def _iterate_loads(self) -> Iterator[tuple[int, float]]:
+        for shard in list(self._holders):
+            holder = self._holders.get(shard)
+            if holder is not None and holder.load is not None:
+                yield shard, holder.load
+
     def is_replaced(self) -> bool:
         return self._is_replaced
 
@@ -93,11 +113,20 @@ class ShardMembership:
             if not await wait_for_event(self._left, self._timeout):
                 raise self._create_timeout_error("leave")
 
+    async def leave_after_failure(self) -> None:
+        """As `leave`, and reports that the application has failed.
+
+        A set without other workers then stays listed with unowned shards, and a crash loop does
+        not extend the rejoin timeout. A `with` block that an exception ends does this too.
+        """
+        self._has_failed = True
+        await self.leave()
+
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.leave()
+    async def __aexit__(self, _type: object, error: BaseException | None, _trace: object) -> None:
+        await (self.leave_after_failure() if isinstance(error, Exception) else self.leave())
 
     # Joining and leaving
 
@@ -171,11 +200,15 @@ class ShardMembership:
 
     def _create_leave_request(self) -> proto.LeaveShardSetRequest:
         return proto.LeaveShardSetRequest(
-            shard_set=self._request.shard_set, session=self._lease.reference
+            shard_set=self._request.shard_set,
+            session=self._lease.reference,
+            failed=self._has_failed,
         )
 
     def _start_leave(self, reason: LossReason) -> None:
-        if not self._leave_requested.is_set() and self._holders and not self._is_replaced:
+        # A close of the session can overtake the leave, so a failure is always reported here too.
+        is_announced = self._holders or (self._has_failed and self._member_id)
+        if not self._leave_requested.is_set() and is_announced and not self._is_replaced:
             # This precedes the resignations, so that no shard returns to this member.
             command = proto.Command(start_leaving_shard_set=self._create_leave_request())
             self._start_leaving_task = self._lease.start_task(self._lease.release_grants(command))

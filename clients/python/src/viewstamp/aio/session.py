@@ -105,6 +105,7 @@ class Session:
             rejoin_timeout_millis=round(options.rejoin_timeout * 1000),
             weight=options.weight,
             max_shards=options.max_shards,
+            hashes_keys=options.key_hashing,
             accepts_resize=options.resize_accepted,
             release_timeout_millis=max(1, round(options.release_timeout * 1000)),
         )

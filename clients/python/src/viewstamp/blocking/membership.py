@@ -24,14 +24,23 @@ class ShardMembership:
     def get_owned_shards(self) -> list[int]:
         return self._delegate.get_owned_shards()
 
+    def report_load(self, shard: int, load: float) -> None:
+        self._delegate.report_load(shard, load)
+
     def is_replaced(self) -> bool:
         return self._delegate.is_replaced()
 
     def leave(self) -> None:
         self._runner.run_unless_stopped(self._delegate.leave)
 
+    def leave_after_failure(self) -> None:
+        self._runner.run_unless_stopped(self._delegate.leave_after_failure)
+
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.leave()
+    def __exit__(self, _type: object, error: BaseException | None, _trace: object) -> None:
+        if isinstance(error, Exception):
+            self.leave_after_failure()
+        else:
+            self.leave()

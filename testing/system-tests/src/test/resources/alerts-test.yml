@@ -13,6 +13,9 @@ tests:
       - {series: 'viewstamp_shards_reserved{job="viewstamp"}', values: '2+0x30'}
       - {series: 'viewstamp_shards_stuck{job="viewstamp"}', values: '1+0x30'}
       - {series: 'viewstamp_shard_members_stuck{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_shard_load_ratio{job="viewstamp"}', values: '1.3+0x30'}
+      - {series: 'viewstamp_shards_oversized{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_shards_missing_standby{job="viewstamp"}', values: '1+0x30'}
       - {series: 'up{job="viewstamp"}', values: '0+0x30'}
       - {series: 'viewstamp_groups_degraded{job="viewstamp"}', values: '1+0x30'}
       - {series: 'viewstamp_ready{job="viewstamp"}', values: '0+0x30'}
@@ -37,6 +40,9 @@ tests:
           - {labels: '{alertname="ViewstampStorageFailure"}', value: 1}
           - {labels: '{alertname="ViewstampShardsUnowned"}', value: 1}
           - {labels: '{alertname="ViewstampShardsStuck"}', value: 1}
+          - {labels: '{alertname="ViewstampShardLoadUneven"}', value: 1}
+          - {labels: '{alertname="ViewstampShardOversized"}', value: 1}
+          - {labels: '{alertname="ViewstampShardStandbysMissing"}', value: 1}
           - {labels: '{alertname="ViewstampNodeDown"}', value: 1}
           - {labels: '{alertname="ViewstampGroupDegraded"}', value: 1}
           - {labels: '{alertname="ViewstampNodeNotReady"}', value: 1}
@@ -59,6 +65,9 @@ tests:
       - {series: 'viewstamp_shards_reserved{job="viewstamp"}', values: '2+0x30'}
       - {series: 'viewstamp_shards_stuck{job="viewstamp"}', values: '0+0x30'}
       - {series: 'viewstamp_shard_members_stuck{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_shard_load_ratio{job="viewstamp"}', values: '1.8+0x2 1.1+0x27'}
+      - {series: 'viewstamp_shards_oversized{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_shards_missing_standby{job="viewstamp"}', values: '100+0x2 0+0x27'}
       - {series: 'up{job="viewstamp"}', values: '1+0x30'}
       - {series: 'viewstamp_groups_degraded{job="viewstamp"}', values: '0+0x30'}
       - {series: 'viewstamp_ready{job="viewstamp"}', values: '1+0x30'}

@@ -5,6 +5,7 @@ package io.viewstamp.client;
  *
  * @param unownedShardCount includes the reserved shards
  * @param releasingShardCount includes the stuck shards
+ * @param missingStandbyShardCount the shards with fewer standbys than configured
  */
 public record ShardSetOverview(
         String name,
@@ -14,4 +15,6 @@ public record ShardSetOverview(
         int reservedShardCount,
         int releasingShardCount,
         int stuckShardCount,
-        int stuckMemberCount) {}
+        int stuckMemberCount,
+        int preparingShardCount,
+        int missingStandbyShardCount) {}

@@ -16,7 +16,6 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.ResourceUsage;
-import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
@@ -29,7 +28,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +38,7 @@ final class MetricsExporter {
     private static final List<String> NODE_STATES = List.of("alive", "suspect", "dead", "draining", "removed");
 
     private final EventMetrics events;
+    private final ShardMetrics shardMetrics = new ShardMetrics();
     private final @Nullable NodeSecurity security;
 
     /** Loaded by the first scrape, because the JVM's management classes would delay the node's start. */
@@ -79,7 +78,7 @@ final class MetricsExporter {
                     "viewstamp_resource_limit", "Limit of a budget of this node.", health, ResourceUsage::getLimit));
             snapshots.addAll(createReplicaGauges(health.replicas()));
             snapshots.add(createRequestRateGauge(health.requestRates()));
-            snapshots.addAll(createShardGauges(health.replicas()));
+            snapshots.addAll(shardMetrics.createMetrics(health.replicas()));
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
@@ -189,51 +188,7 @@ final class MetricsExporter {
         return gauge.build();
     }
 
-    private static List<MetricSnapshot> createShardGauges(List<HostedReplica> replicas) {
-        List<ShardSetSummary> totals = replicas.stream()
-                .filter(replica -> replica.report().serving())
-                .map(replica -> replica.info().getShardTotals())
-                .toList();
-        return List.of(
-                createShardGauge("viewstamp_shards", "Shards", totals, ShardSetSummary::getShardCount),
-                createShardGauge(
-                        "viewstamp_shards_unowned",
-                        "Shards without an owner, also reserved ones",
-                        totals,
-                        ShardSetSummary::getUnownedShardCount),
-                createShardGauge(
-                        "viewstamp_shards_reserved",
-                        "Shards reserved for an absent worker",
-                        totals,
-                        ShardSetSummary::getReservedShardCount),
-                createShardGauge(
-                        "viewstamp_shards_releasing",
-                        "Shards with a release request, also stuck ones",
-                        totals,
-                        ShardSetSummary::getReleasingShardCount),
-                createShardGauge(
-                        "viewstamp_shards_stuck",
-                        "Shards not released within their release timeout",
-                        totals,
-                        ShardSetSummary::getStuckShardCount),
-                createShardGauge(
-                        "viewstamp_shard_members", "Members of shard sets", totals, ShardSetSummary::getMemberCount),
-                createShardGauge(
-                        "viewstamp_shard_members_stuck",
-                        "Members with a release that has timed out",
-                        totals,
-                        ShardSetSummary::getStuckMemberCount));
-    }
-
-    private static GaugeSnapshot createShardGauge(
-            String name, String subject, List<ShardSetSummary> totals, ToIntFunction<ShardSetSummary> count) {
-        return createGauge(
-                name,
-                subject + ", of the groups whose primary is on this node.",
-                totals.stream().mapToInt(count).sum());
-    }
-
-    private static GaugeSnapshot createGauge(String name, String help, double value) {
+    static GaugeSnapshot createGauge(String name, String help, double value) {
         return GaugeSnapshot.builder()
                 .name(name)
                 .help(help)

@@ -8,12 +8,9 @@ import io.viewstamp.protocol.ListElectionsResponse;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
-import io.viewstamp.protocol.ShardSetInfo;
 import java.text.BreakIterator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One namespace: its members, its elections, and the owners of one of its shard sets. */
@@ -125,49 +122,14 @@ final class NamespacePage {
                 Html.formatShardSetLink(namespace, name),
                 name));
         html.append("</div>");
-        if (contents.owners() == null) {
-            html.append("<p>There is no shard set \"{}\".</p>", contents.shardSet());
+        if (contents.owners() != null) {
+            ShardSetSection.appendShardSet(html, contents.shardSet(), contents.owners());
         } else if (!contents.shardSet().isEmpty()) {
-            appendOwners(html, contents.shardSet(), contents.owners());
+            html.append("<p>There is no shard set \"{}\".</p>", contents.shardSet());
         }
     }
 
-    private static void appendOwners(Html html, String shardSet, ShardSetInfo info) {
-        Map<Long, String> ownersBySessionId = new HashMap<>();
-        info.getMembersList()
-                .forEach(member -> ownersBySessionId.put(member.getSessionId(), formatOwner(member.getValue())));
-        html.append(
-                "<div class='scroll'><table><caption>{}: {}, {}</caption><tr><th class='number'>Shard<th>Owner<th>State"
-                        + "<th class='number'>Token",
-                shardSet,
-                Html.formatCount(info.getShardsCount(), "shard"),
-                Html.formatCount(info.getMembersCount(), "worker"));
-        for (int index = 0; index < info.getShardsCount(); index++) {
-            ShardSetInfo.Shard shard = info.getShards(index);
-            if (shard.getToken() == 0) {
-                html.append(
-                        "<tr class='warning'><td class='number'>{}<td><td>{}<td>",
-                        index,
-                        switch (shard.getState()) {
-                            case RESERVED -> "reserved";
-                            case WAITING -> "waiting";
-                            default -> "unowned";
-                        });
-            } else {
-                boolean isStuck = shard.getState() == ShardSetInfo.Shard.State.STUCK;
-                html.append(
-                        "<tr class='{}'><td class='number'>{}<td class='text'>{}<td>{}<td class='number'>{}",
-                        isStuck ? "warning" : "",
-                        index,
-                        ownersBySessionId.getOrDefault(shard.getSessionId(), ""),
-                        isStuck ? "stuck" : shard.getReleaseRequested() ? "releasing" : "owned",
-                        shard.getToken());
-            }
-        }
-        html.append("</table></div>");
-    }
-
-    private static String formatOwner(ByteString value) {
+    static String formatOwner(ByteString value) {
         String text = value.toStringUtf8();
         if (text.length() <= MAX_OWNER_LENGTH) {
             return text;

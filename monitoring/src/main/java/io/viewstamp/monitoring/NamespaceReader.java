@@ -2,6 +2,7 @@ package io.viewstamp.monitoring;
 
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.FailureCode;
@@ -11,7 +12,6 @@ import io.viewstamp.protocol.ListElectionsResponse;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.ShardSetInfo;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -32,7 +32,7 @@ final class NamespaceReader {
     record Contents(
             NamespaceInfo info,
             String shardSet,
-            @Nullable ShardSetInfo owners,
+            @Nullable ShardSetStatus owners,
             @Nullable ListElectionsResponse elections)
             implements Result {}
 
@@ -58,7 +58,7 @@ final class NamespaceReader {
             return new Contents(
                     info,
                     shardSet,
-                    shardSet.isEmpty() ? ShardSetInfo.getDefaultInstance() : findShardSet(namespace, shardSet),
+                    shardSet.isEmpty() ? null : findShardSet(namespace, shardSet),
                     info.getFeatureLevel() >= FeatureLevel.ELECTION_LISTS
                             ? listElections(namespace, afterElection)
                             : null);
@@ -72,9 +72,9 @@ final class NamespaceReader {
         }
     }
 
-    private static @Nullable ShardSetInfo findShardSet(Namespace namespace, String shardSet) {
+    private static @Nullable ShardSetStatus findShardSet(Namespace namespace, String shardSet) {
         try {
-            return namespace.getShardSet(shardSet);
+            return namespace.getShardSetStatus(shardSet);
         } catch (ViewstampException e) {
             if (e.getCode() == FailureCode.NOT_FOUND) {
                 return null;

@@ -3,6 +3,7 @@ package io.viewstamp.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.client.internal.shardset.ShardSetDecoder;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.MemberStatus;
@@ -186,7 +187,11 @@ class ClusterPageTest {
         assertThat(NamespacePage.renderPage(
                         createCluster("alive").build(),
                         createGroup("orders", "n1", "normal").build(),
-                        new NamespaceReader.Contents(NamespaceInfo.getDefaultInstance(), "set", owners.build(), null)))
+                        new NamespaceReader.Contents(
+                                NamespaceInfo.getDefaultInstance(),
+                                "set",
+                                ShardSetDecoder.toStatus(owners.build()),
+                                null)))
                 .contains("<td>waiting<", "🚚…");
     }
 
@@ -232,8 +237,8 @@ class ClusterPageTest {
     void everyShardSetHasALink() {
         NamespaceInfo.Builder info = NamespaceInfo.newBuilder();
         IntStream.range(0, 300).forEach(index -> info.addShardSets("set" + index));
-        NamespaceReader.Contents contents =
-                new NamespaceReader.Contents(info.build(), "set0", ShardSetInfo.getDefaultInstance(), null);
+        NamespaceReader.Contents contents = new NamespaceReader.Contents(
+                info.build(), "set0", ShardSetDecoder.toStatus(ShardSetInfo.getDefaultInstance()), null);
 
         assertThat(NamespacePage.renderPage(
                         createCluster("alive").build(),

@@ -57,6 +57,8 @@ final class JoinCommand extends ClientCommand {
 
     private record Member(Session session, ShardMembership membership) {}
 
+    private final LoadEvents loads = new LoadEvents(message -> getTerminal().printDiagnostic(message));
+
     @Parameters(index = "0", paramLabel = "SET")
     String shardSet = "";
 
@@ -101,7 +103,12 @@ final class JoinCommand extends ClientCommand {
             latestMember = firstJoin.join();
         }
         WorkerProcess worker = new WorkerProcess(
-                command, createEnvironment(), treeToken, options, getTerminal().output());
+                command,
+                createEnvironment(),
+                treeToken,
+                options,
+                loads,
+                getTerminal().output());
         started.complete(worker);
         try {
             Member first = latestMember != null ? latestMember : joinWhenReady(joiner);
@@ -197,6 +204,7 @@ final class JoinCommand extends ClientCommand {
     }
 
     private CompletableFuture<Member> joinSet(Namespace namespace, ShardOptions shardOptions) {
+        CompletableFuture<ShardMembership> joined = loads.startMembership();
         return namespace
                 .openSessionAsync(options.ttl)
                 .thenCompose(session -> session.joinShardSetAsync(
@@ -204,7 +212,14 @@ final class JoinCommand extends ClientCommand {
                         .thenApply(membership -> new Member(session, membership))
                         .exceptionallyCompose(error -> session.closeAsync()
                                 .handle((_, _) -> error)
-                                .thenCompose(CompletableFuture::failedFuture)));
+                                .thenCompose(CompletableFuture::failedFuture)))
+                .whenComplete((member, error) -> {
+                    if (error == null) {
+                        joined.complete(member.membership());
+                    } else {
+                        joined.completeExceptionally(error);
+                    }
+                });
     }
 
     private ShardListener createListener(Session session) {

@@ -9,12 +9,17 @@ import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.client.ShardSetStatus.Shard;
 import io.viewstamp.client.ShardSetStatus.Worker;
 import io.viewstamp.client.ViewstampClient;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
+import java.util.OptionalDouble;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "status", header = "Print the owner, fencing token and state of each shard.")
+@Command(name = "status", header = "Print the owner, fencing token, state, load and standbys of each shard.")
 final class ShardStatusCommand extends ClientCommand {
     @Parameters(paramLabel = "SET")
     String shardSet = "";
@@ -30,7 +35,8 @@ final class ShardStatusCommand extends ClientCommand {
     }
 
     private static Table formatShards(ShardSetStatus status) {
-        Table table = new Table("SHARD", "OWNER", "TOKEN", "STATE", "NEXT-OWNER", "PINNED-TO");
+        Table table = new Table(
+                "SHARD", "OWNER", "TOKEN", "STATE", "NEXT-OWNER", "PINNED-TO", "STANDBYS", "LOAD", "UNSERVED");
         for (Shard shard : status.shards()) {
             table.addRow(
                     shard.index(),
@@ -40,13 +46,29 @@ final class ShardStatusCommand extends ClientCommand {
                     shard.assignedWorker().equals(shard.owner())
                             ? ""
                             : shard.assignedWorker().map(Worker::name).orElse(""),
-                    shard.pinnedWorker().map(Worker::name).orElse(""));
+                    shard.pinnedWorker().map(Worker::name).orElse(""),
+                    shard.standbys().stream().map(Worker::name).collect(Collectors.joining(",")),
+                    formatLoad(shard.load()) + (shard.oversized() ? " (oversized)" : ""),
+                    shard.unservedTime().isZero() ? "" : shard.unservedTime().toMillis() + "ms");
         }
         return table;
     }
 
     private static Table formatWorkers(ShardSetStatus status) {
-        Table table = new Table("WORKER", "INSTANCE", "SESSION", "STATE", "OWNED", "ASSIGNED", "WEIGHT", "MAX");
+        Table table = new Table(
+                "WORKER",
+                "INSTANCE",
+                "SESSION",
+                "STATE",
+                "OWNED",
+                "ASSIGNED",
+                "WEIGHT",
+                "MAX",
+                "STANDBY",
+                "PREPARING",
+                "LOAD",
+                "ZONE",
+                "VERSION");
         for (Worker worker : status.workers()) {
             boolean hidesDrain = worker.drained() && worker.state() != ShardSetStatus.WorkerState.DRAINED;
             table.addRow(
@@ -59,13 +81,25 @@ final class ShardStatusCommand extends ClientCommand {
                     worker.weight(),
                     worker.maxShards().isPresent()
                             ? Integer.toString(worker.maxShards().getAsInt())
-                            : "");
+                            : "",
+                    worker.standbyShardCount(),
+                    worker.preparingShardCount(),
+                    formatLoad(worker.load()),
+                    worker.zone(),
+                    worker.version());
         }
         return table;
     }
 
     private void putStatus(ObjectNode result, ShardSetStatus status) {
-        result.put("name", shardSet).put("revision", status.revision()).put("shard_count", status.shardCount());
+        result.put("name", shardSet)
+                .put("revision", status.revision())
+                .put("shard_count", status.shardCount())
+                .put("key_hashing", status.keyHashing())
+                .put("standby_count", status.standbyCount())
+                .put("load_ratio", roundLoad(status.statistics().loadRatio()))
+                .put("load_move_count", status.statistics().loadMoveCount())
+                .put("unserved_ms", status.statistics().unservedTime().toMillis());
         ArrayNode members = result.putArray("members");
         ArrayNode absentWorkers = result.putArray("absent_workers");
         status.workers()
@@ -86,6 +120,11 @@ final class ShardStatusCommand extends ClientCommand {
                 .put("assigned_shard_count", worker.assignedShardCount())
                 .put("rejoin_timeout_ms", worker.rejoinTimeout().toMillis())
                 .put("weight", worker.weight())
+                .put("zone", worker.zone())
+                .put("version", worker.version())
+                .put("standby_shard_count", worker.standbyShardCount())
+                .put("preparing_shard_count", worker.preparingShardCount())
+                .put("load", roundLoad(worker.load()))
                 .putNull("max_shards");
         worker.maxShards().ifPresent(maxShards -> object.put("max_shards", maxShards));
     }
@@ -97,7 +136,21 @@ final class ShardStatusCommand extends ClientCommand {
                 .put("state", formatState(shard.state()))
                 .put("instance_id", shard.owner().map(Worker::instanceId).orElse(null))
                 .put("assigned_to", shard.assignedWorker().map(Worker::name).orElse(null))
-                .put("pinned_to", shard.pinnedWorker().map(Worker::name).orElse(null));
+                .put("pinned_to", shard.pinnedWorker().map(Worker::name).orElse(null))
+                .put("load", roundLoad(shard.load()))
+                .put("oversized", shard.oversized())
+                .put("unserved_ms", shard.unservedTime().toMillis());
+        ArrayNode standbys = object.putArray("standbys");
+        shard.standbys().forEach(worker -> standbys.add(worker.name()));
+    }
+
+    /** Loads travel as floats, so further digits would be rounding errors. */
+    private static @Nullable Double roundLoad(OptionalDouble load) {
+        return load.isEmpty() ? null : new BigDecimal(load.getAsDouble(), new MathContext(6)).doubleValue();
+    }
+
+    private static String formatLoad(OptionalDouble load) {
+        return load.isEmpty() ? "" : String.format(Locale.ROOT, "%.4g", load.getAsDouble());
     }
 
     private static String formatState(Enum<?> state) {

@@ -50,8 +50,17 @@ public final class ShardsCommands {
         protected int run(ViewstampClient client) {
             List<ShardSetOverview> sets =
                     client.getNamespace(getNamespaceName()).listShardSets();
-            Table table =
-                    new Table("SET", "SHARDS", "WORKERS", "UNOWNED", "RESERVED", "RELEASING", "STUCK", "STUCK-WORKERS");
+            Table table = new Table(
+                    "SET",
+                    "SHARDS",
+                    "WORKERS",
+                    "UNOWNED",
+                    "RESERVED",
+                    "RELEASING",
+                    "STUCK",
+                    "STUCK-WORKERS",
+                    "PREPARING",
+                    "NO-STANDBY");
             sets.forEach(set -> table.addRow(
                     set.name(),
                     set.shardCount(),
@@ -60,7 +69,9 @@ public final class ShardsCommands {
                     set.reservedShardCount(),
                     set.releasingShardCount(),
                     set.stuckShardCount(),
-                    set.stuckMemberCount()));
+                    set.stuckMemberCount(),
+                    set.preparingShardCount(),
+                    set.missingStandbyShardCount()));
             printResult(table, result -> {
                 ArrayNode array = result.putArray("shard_sets");
                 sets.forEach(set -> array.addObject()
@@ -71,7 +82,9 @@ public final class ShardsCommands {
                         .put("reserved_shard_count", set.reservedShardCount())
                         .put("releasing_shard_count", set.releasingShardCount())
                         .put("stuck_shard_count", set.stuckShardCount())
-                        .put("stuck_member_count", set.stuckMemberCount()));
+                        .put("stuck_member_count", set.stuckMemberCount())
+                        .put("preparing_shard_count", set.preparingShardCount())
+                        .put("missing_standby_shard_count", set.missingStandbyShardCount()));
             });
             return ExitCode.SUCCESS;
         }

@@ -1,7 +1,9 @@
 package io.viewstamp.cli.shards;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +27,11 @@ final class WorkerPipes {
 
     private static final int QUEUE_ENTRY_BYTES = 64;
 
-    private final ObjectMapper mapper = new ObjectMapper();
+    /** Python writes NaN and Infinity, and such a load must get an error instead of passing as ordinary output. */
+    private final ObjectMapper mapper = JsonMapper.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
     private final Executor writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("viewstamp-worker-input").daemon().factory());
 

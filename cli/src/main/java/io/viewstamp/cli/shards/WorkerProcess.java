@@ -35,6 +35,7 @@ final class WorkerProcess {
     private final long noDeadlineNanos =
             System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
     private final JoinOptions options;
+    private final LoadEvents loads;
     private final Duration releaseTimeout;
     private final long responseMarginNanos;
     private final GuardedProcess process;
@@ -62,9 +63,11 @@ final class WorkerProcess {
             Map<String, String> environment,
             TreeToken treeToken,
             JoinOptions options,
+            LoadEvents loads,
             PrintStream output)
             throws InterruptedException {
         this.options = options;
+        this.loads = loads;
         this.releaseTimeout = options.releaseTimeout;
         this.responseMarginNanos = (long) (RESPONSE_MARGIN * (double) options.ttl.toNanos());
         this.process = GuardedProcess.startWithPipes(command, environment, treeToken, noDeadlineNanos);
@@ -180,6 +183,8 @@ final class WorkerProcess {
         JsonNode shard = event.path("shard");
         if (name.equals("released") && shard.isInt()) {
             onReleased(shard.intValue());
+        } else if (name.equals("load")) {
+            loads.handleEvent(event);
         } else if (name.equals("ready") && options.waitReady) {
             markReady();
         } else if (name.equals("heartbeat") && options.heartbeatTimeout != null) {

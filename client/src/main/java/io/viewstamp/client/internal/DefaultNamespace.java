@@ -271,7 +271,7 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<ShardSetStatus> getShardSetStatusAsync(String shardSet) {
-        return getShardSetAsync(shardSet).thenApply(ShardSetDecoder::toStatus);
+        return readShardSet(shardSet, true).thenApply(ShardSetDecoder::toStatus);
     }
 
     @Override
@@ -290,7 +290,12 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<ShardSetInfo> getShardSetAsync(String shardSet) {
+        return readShardSet(shardSet, false);
+    }
+
+    private CompletableFuture<ShardSetInfo> readShardSet(String shardSet, boolean withStatistics) {
         GetShardSetRequest request = GetShardSetRequest.newBuilder()
+                .setWithStatistics(withStatistics)
                 .setShardSet(Utf8.requireEncodable(shardSet))
                 .build();
         return raw.read(Request.newBuilder().setGetShardSet(request), request, Response::getGetShardSet);

@@ -96,7 +96,8 @@ final class CountBalancer {
      * Otherwise the workers that started first would own the shards of every small set.
      */
     void spreadTo(PlannedWorker newWorker) {
-        if (placement.hasLoads && placement.getShardCount() >= order.getWorkers().size()) {
+        if (placement.hasLoads
+                && placement.getShardCount() >= order.getWorkers().size()) {
             // LoadBalancer has a shard for each worker.
             return;
         }

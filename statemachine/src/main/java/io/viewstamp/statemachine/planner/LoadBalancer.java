@@ -152,9 +152,7 @@ final class LoadBalancer {
 
     /** A worker of the last review may have been removed since. */
     private boolean mayReceive(PlannedWorker worker) {
-        return worker.acceptsMoves()
-                && worker.hasCapacity()
-                && worker.equals(placement.findWorker(worker.getId()));
+        return worker.acceptsMoves() && worker.hasCapacity() && worker.equals(placement.findWorker(worker.getId()));
     }
 
     /** The moves of one call, during which no load changes. */
@@ -200,7 +198,8 @@ final class LoadBalancer {
                 // Small shards that cannot end the overload would move in vain if a large one has to move anyway.
                 boolean needsLargeMove = fittingLoad < -getHeadroom(donor, RELIEF_START_RATIO);
                 if (needsLargeMove && triesLargeShards) {
-                    triesLargeShards = tryMoveLargeShard(donor, receivers, maxFittingLoad, donor.getLoad() - fittingLoad);
+                    triesLargeShards =
+                            tryMoveLargeShard(donor, receivers, maxFittingLoad, donor.getLoad() - fittingLoad);
                     continue;
                 }
                 boolean isWorthwhile = !needsLargeMove
@@ -233,7 +232,8 @@ final class LoadBalancer {
          *
          * @param minLoad what the donor would keep without such a move
          */
-        private boolean tryMoveLargeShard(PlannedWorker donor, List<PlannedWorker> receivers, double maxFittingLoad, long minLoad) {
+        private boolean tryMoveLargeShard(
+                PlannedWorker donor, List<PlannedWorker> receivers, double maxFittingLoad, long minLoad) {
             List<PlannedWorker> candidates = Stream.concat(receivers.stream(), largestWorkers.stream())
                     .filter(worker -> !worker.equals(donor) && mayReceive(worker))
                     .distinct()

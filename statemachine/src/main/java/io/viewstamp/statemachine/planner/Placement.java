@@ -93,7 +93,9 @@ final class Placement {
     }
 
     private static int getSharedWeight(WorkerView view) {
-        return view.availability() == Availability.UNAVAILABLE ? 0 : view.capacity().weight();
+        return view.availability() == Availability.UNAVAILABLE
+                ? 0
+                : view.capacity().weight();
     }
 
     /** Returns true if {@code load} is less than the part of {@code worker} in the set's load, with the tolerance of balancing. */

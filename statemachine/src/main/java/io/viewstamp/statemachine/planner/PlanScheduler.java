@@ -14,6 +14,7 @@ import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionTimers;
 import io.viewstamp.statemachine.shards.ManagedShardSet;
 import io.viewstamp.statemachine.shards.ShardRequestValidator;
 import io.viewstamp.statemachine.shards.ShardSet;
@@ -47,6 +48,7 @@ public final class PlanScheduler implements ShardSetObserver {
     private final ServiceContext context;
     private final NamespaceState state;
     private final LogWriter log;
+    private final SessionTimers sessionTimers;
     private final NamespaceLoads loads = new NamespaceLoads();
     private final Map<ManagedShardSet, SetFollower> followers = new HashMap<>();
 
@@ -72,10 +74,11 @@ public final class PlanScheduler implements ShardSetObserver {
     private boolean isRoundScheduled;
     private boolean isStopped;
 
-    public PlanScheduler(ServiceContext context, NamespaceState state, LogWriter log) {
+    public PlanScheduler(ServiceContext context, NamespaceState state, LogWriter log, SessionTimers sessionTimers) {
         this.context = context;
         this.state = state;
         this.log = log;
+        this.sessionTimers = sessionTimers;
     }
 
     @Override
@@ -94,8 +97,10 @@ public final class PlanScheduler implements ShardSetObserver {
     }
 
     @Override
-    public void onOwnerExpired(ManagedShardSet shardSet, int index, long ttlMillis) {
-        markChanged(shardSet).unservedTimes.markUnserved(index, getNowMillis() - ttlMillis);
+    public void onOwnerExpired(ManagedShardSet shardSet, int index, Session session) {
+        // A session that ends before its deadline has a proof of exit, which follows the exit at once.
+        long silenceMillis = sessionTimers.getRemainingMillis(session) > 0 ? 0 : session.ttlMillis;
+        markChanged(shardSet).unservedTimes.markUnserved(index, getNowMillis() - silenceMillis);
     }
 
     @Override
@@ -147,8 +152,9 @@ public final class PlanScheduler implements ShardSetObserver {
 
     private void passLoads(ShardLoadReport report) {
         Session session = state.sessions.findSession(report.getSessionId(), 0);
-        SetFollower follower =
-                session == null ? null : findFollower(state.shardSets.getShardSets(session).get(report.getShardSet()));
+        SetFollower follower = session == null
+                ? null
+                : findFollower(state.shardSets.getShardSets(session).get(report.getShardSet()));
         if (session != null && follower != null) {
             follower.passLoads(session, report, getNowMillis());
             if (follower.planner.loads.hasLoads() != follower.hasLoggedLoads) {

@@ -109,7 +109,7 @@ final class WriteProcessor implements PrimaryInputs {
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
-        this.planScheduler = new PlanScheduler(context, state, log);
+        this.planScheduler = new PlanScheduler(context, state, log, sessionTimers);
         this.admission = new WriteAdmission(context, state, backlog);
         this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
@@ -184,7 +184,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     private void renewSessions(Request request, Caller caller) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
-        planScheduler.onRenewed(request.getRenewSessions().getSessionsList());
+        planScheduler.onRenewed(request.getRenewSessions());
         answerAfterConfirmation(request, caller);
     }
 
@@ -217,7 +217,6 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     private void answerAfterConfirmation(Request request, Caller caller) {
-        planScheduler.onRenewed(request.getRenewSessions());
         if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
             throw RequestException.newOverloaded(
                     MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.statemachine.sessions.Session;
+
 /**
  * Learns which {@link ShardSetViews} may have changed. The calls come while an entry executes, so an observer only
  * records them, and reads the views between entries.
@@ -17,6 +19,6 @@ public interface ShardSetObserver {
 
     default void onShardChanged(ManagedShardSet shardSet, int index) {}
 
-    /** The owner of the shard has ended without a release, because its session with {@code ttlMillis} has expired. */
-    default void onOwnerExpired(ManagedShardSet shardSet, int index, long ttlMillis) {}
+    /** The owner of the shard has ended without a release, because its {@code session} has expired. */
+    default void onOwnerExpired(ManagedShardSet shardSet, int index, Session session) {}
 }

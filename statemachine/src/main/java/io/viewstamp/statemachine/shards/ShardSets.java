@@ -314,7 +314,7 @@ public final class ShardSets {
         for (Election election : shardSet.getOwnedShards(session)) {
             shardSet.endGrant(election, null);
             if (isExpired && shardSet instanceof ManagedShardSet managedSet) {
-                observer.onOwnerExpired(managedSet, election.shardIndex, session.ttlMillis);
+                observer.onOwnerExpired(managedSet, election.shardIndex, session);
             }
         }
         shardSet.removeMember(session, isExpired);

@@ -78,7 +78,8 @@ class LoadBalancingTest {
 
         loaded.runFor(15_000);
 
-        assertThat(fleet.getOwners().get(hotShard)).isNotEqualTo(fleet.getOwners().get(secondShard));
+        assertThat(fleet.getOwners().get(hotShard))
+                .isNotEqualTo(fleet.getOwners().get(secondShard));
         assertThat(loaded.computeMaxRatio(loaded.loads)).isLessThan(1.1);
     }
 

@@ -39,6 +39,7 @@ class SimulationTest {
                     "client.WATCH_EVENT.OK",
                     "shards.replaced",
                     "shards.stuck_worker",
+                    "shards.load_move",
                     "shards.acquire_failed",
                     "shards.EVICT.OK",
                     "shards.PIN.OK",

@@ -8,12 +8,14 @@ import io.viewstamp.client.ShardSetStatus.Worker;
 import io.viewstamp.client.ShardSetStatus.WorkerState;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
+import io.viewstamp.protocol.ShardStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
 
 /** Converts the wire messages that describe shard sets, and derives what feature level 1 does not send. */
@@ -29,7 +31,9 @@ public final class ShardSetDecoder {
                 summary.getReservedShardCount(),
                 summary.getReleasingShardCount(),
                 summary.getStuckShardCount(),
-                summary.getStuckMemberCount());
+                summary.getStuckMemberCount(),
+                summary.getPreparingShardCount(),
+                summary.getMissingStandbyShardCount());
     }
 
     public static ShardSetStatus toStatus(ShardSetInfo info) {
@@ -55,10 +59,37 @@ public final class ShardSetDecoder {
                             : Optional.empty(),
                     shard.hasPinnedWorkerIndex()
                             ? Optional.of(workers.get(shard.getPinnedWorkerIndex()))
-                            : Optional.empty()));
+                            : Optional.empty(),
+                    listStandbys(shard, workers),
+                    shard.hasLoad() ? OptionalDouble.of(shard.getLoad()) : OptionalDouble.empty(),
+                    shard.getOversized(),
+                    Duration.ofMillis(shard.getUnservedMillis())));
         }
         int shardCount = info.getShardCount() == 0 ? shards.size() : info.getShardCount();
-        return new ShardSetStatus(info.getRevision(), shardCount, List.copyOf(workers), List.copyOf(shards));
+        return new ShardSetStatus(
+                info.getRevision(),
+                shardCount,
+                List.copyOf(workers),
+                List.copyOf(shards),
+                info.getHashesKeys(),
+                info.getSettings().getStandbyCount(),
+                toStatistics(info.getStatistics()));
+    }
+
+    private static List<Worker> listStandbys(ShardSetInfo.Shard shard, List<Worker> workers) {
+        return shard.getPreparationsList().stream()
+                .filter(ShardSetInfo.Shard.Preparation::getComplete)
+                .map(ShardSetInfo.Shard.Preparation::getWorkerIndex)
+                .filter(index -> !shard.hasAssignedWorkerIndex() || index != shard.getAssignedWorkerIndex())
+                .map(workers::get)
+                .toList();
+    }
+
+    private static ShardSetStatus.Statistics toStatistics(ShardStatistics statistics) {
+        return new ShardSetStatus.Statistics(
+                statistics.getLoadRatio() == 0 ? OptionalDouble.empty() : OptionalDouble.of(statistics.getLoadRatio()),
+                statistics.getLoadMoveCount(),
+                Duration.ofMillis(statistics.getUnservedMillis()));
     }
 
     private static Worker toWorker(ShardSetInfo.Member member, int ownedCount) {
@@ -73,7 +104,12 @@ public final class ShardSetDecoder {
                 Duration.ofMillis(member.getRejoinTimeoutMillis()),
                 ownedCount,
                 hasDetails ? member.getAssignedShardCount() : ownedCount,
-                member.getDrained());
+                member.getDrained(),
+                member.getZone(),
+                member.getVersion(),
+                member.hasLoad() ? OptionalDouble.of(member.getLoad()) : OptionalDouble.empty(),
+                member.getStandbyShardCount(),
+                member.getPreparingShardCount());
     }
 
     private static WorkerState toWorkerState(ShardSetInfo.Member.State state) {

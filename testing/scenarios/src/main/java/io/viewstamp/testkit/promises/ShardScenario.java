@@ -36,6 +36,8 @@ final class ShardScenario {
             Promise.SHARD_RESIZING,
             Promise.SHARD_RESERVATION,
             Promise.SHARD_CAPACITY,
+            Promise.SHARD_LOADS,
+            Promise.SHARD_KEY_HASHING,
             Promise.SHARD_ACQUISITION_FAILURE);
 
     /** Outlasts most faults, so that an operation has to complete across them. */
@@ -114,6 +116,8 @@ final class ShardScenario {
                 case SHARD_RESIZING -> checkResizing();
                 case SHARD_RESERVATION -> checkReservation(first, second);
                 case SHARD_CAPACITY -> checkCapacity();
+                case SHARD_LOADS -> checkLoads();
+                case SHARD_KEY_HASHING -> checkKeyHashing();
                 case SHARD_ACQUISITION_FAILURE -> checkAcquisitionFailure(first, second);
                 default -> throw new IllegalArgumentException("promise=" + promise + " has no shard scenario");
             }
@@ -218,6 +222,32 @@ final class ShardScenario {
                 promise,
                 "the only active worker owns its maximum of one shard",
                 () -> limited.countShards() == 1 && getOwnedTokens().size() == 1);
+    }
+
+    private void checkLoads() {
+        expectCondition(promise, "the oversized shard got a worker to itself", () -> {
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                for (Member member : members) {
+                    member.membership().reportLoad(shard, shard == 0 ? 100 : 1);
+                }
+            }
+            return getOwnedTokens().size() == SHARD_COUNT
+                    && members.stream()
+                            .anyMatch(member ->
+                                    member.membership().getOwnedShards().equals(List.of(0)));
+        });
+    }
+
+    private void checkKeyHashing() {
+        joinSet("c", ttl, ShardOptions.defaults().withKeyHashing(true));
+        expectCondition(promise, "the set refused another count", () -> {
+            try {
+                admin.resize(2 * SHARD_COUNT);
+                return false;
+            } catch (ViewstampException e) {
+                return e.getCode() == FailureCode.FAILED_PRECONDITION;
+            }
+        });
     }
 
     private void checkAcquisitionFailure(Member healthy, Member failing) {

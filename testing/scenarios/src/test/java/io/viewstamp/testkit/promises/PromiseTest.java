@@ -250,6 +250,8 @@ class PromiseTest {
                     SHARD_RESIZING,
                     SHARD_RESERVATION,
                     SHARD_CAPACITY,
+                    SHARD_LOADS,
+                    SHARD_KEY_HASHING,
                     SHARD_ACQUISITION_FAILURE,
                     SHARD_OBSERVATIONS,
                     SESSIONS_SURVIVE_OUTAGES,

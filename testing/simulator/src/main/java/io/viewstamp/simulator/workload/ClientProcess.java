@@ -25,6 +25,7 @@ final class ClientProcess {
     final ViewstampClient client;
 
     private final SimulatedClientRuntime runtime;
+    private long callbackBlockEndNanos = Long.MIN_VALUE;
     private long callbackDelayEndNanos = Long.MIN_VALUE;
 
     ClientProcess(Cluster cluster, String host, Duration timeout, SplittableRandom random) {
@@ -47,12 +48,19 @@ final class ClientProcess {
         callbackDelayEndNanos = scheduler.getNowNanos() + durationNanos;
     }
 
+    /** Runs no callback for this long, while the client keeps renewing its sessions. */
+    void blockCallbacks(long durationNanos) {
+        callbackBlockEndNanos = scheduler.getNowNanos() + durationNanos;
+    }
+
     long getNanoTime() {
         return runtime.nanoTime();
     }
 
     private void runCallback(Runnable callback) {
-        if (scheduler.getNowNanos() < callbackDelayEndNanos) {
+        if (scheduler.getNowNanos() < callbackBlockEndNanos) {
+            runtime.schedule(callback, callbackBlockEndNanos - scheduler.getNowNanos());
+        } else if (scheduler.getNowNanos() < callbackDelayEndNanos) {
             scheduleTask(50, 3000, callback);
         } else {
             callback.run();

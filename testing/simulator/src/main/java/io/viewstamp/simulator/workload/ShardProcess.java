@@ -79,6 +79,7 @@ final class ShardProcess implements ShardListener {
                         joinNanos = Math.min(joinNanos, process.scheduler.getNowNanos());
                         if (owner.isOpen()) {
                             membership = joined;
+                            reportLoads();
                         }
                     },
                     _ -> process.scheduleTask(50, 200, () -> joinShardSet(owner)));
@@ -107,6 +108,16 @@ final class ShardProcess implements ShardListener {
                 : membership.getOwnership(shard).map(Leadership::getToken).orElse(0L);
     }
 
+    boolean hasShards() {
+        return !runningShards.isEmpty();
+    }
+
+    void reportLoads() {
+        for (int shard = 0; membership != null && shard < workload.shardLoads.length; shard++) {
+            membership.reportLoad(shard, workload.shardLoads[shard]);
+        }
+    }
+
     /** Records the grants that the application would act on now. */
     void sampleOwnership() {
         for (int shard = 0; membership != null && shard < ShardWorkload.MAX_SHARD_COUNT; shard++) {
@@ -119,6 +130,7 @@ final class ShardProcess implements ShardListener {
     @Override
     public void onAcquired(int shard, long token) {
         sampleOwnership();
+        reportLoads();
         checkInvariant(runningShards.add(shard), "acquires shard " + shard + " twice");
         if (process.scheduler.getNowNanos() < failureEndNanos) {
             process.scheduler.incrementCounter("shards.acquire_failed");

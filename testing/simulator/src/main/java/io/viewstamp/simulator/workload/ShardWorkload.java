@@ -13,9 +13,11 @@ import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class ShardWorkload {
     static final int INITIAL_SHARD_COUNT = 5;
     static final int MAX_SHARD_COUNT = 8;
 
+    /** Exceeds the longest release timeout plus the 5 s after which the set reports a shard as stuck. */
+    private static final long HANG_NANOS = 7 * Scheduler.SECOND;
+
     private enum Event {
         DEPLOY,
         RESTART,
@@ -34,6 +39,8 @@ final class ShardWorkload {
         PAUSE,
         FAILING_ACQUISITIONS,
         SLOW_RELEASE,
+        HUNG_RELEASE,
+        LOAD_SHIFT,
         RESIZE,
         MOVE,
         PIN,
@@ -43,6 +50,9 @@ final class ShardWorkload {
     }
 
     final String namespace;
+
+    /** By shard index; empty in a run that balances counts. */
+    final double[] shardLoads;
 
     private final Cluster cluster;
     private final Scheduler scheduler;
@@ -70,6 +80,8 @@ final class ShardWorkload {
         this.operator = operator;
         this.operatorNamespace = operator.client.getNamespace(namespace);
         this.recorder = recorder;
+        shardLoads = new double[random.nextBoolean() ? MAX_SHARD_COUNT : 0];
+        shiftLoads();
     }
 
     void start() {
@@ -140,6 +152,13 @@ final class ShardWorkload {
                 target.process.delayCallbacks(durationNanos);
                 runEvent(drawElement(random, List.of(Event.DEPLOY, Event.RESTART, Event.DRAIN, Event.RESIZE)), target);
             }
+            case HUNG_RELEASE -> {
+                if (target.hasShards()) {
+                    target.process.blockCallbacks(HANG_NANOS);
+                    runEvent(Event.DRAIN, target);
+                }
+            }
+            case LOAD_SHIFT -> shiftLoads();
             case RESIZE -> countSuccess(event, admin.resizeAsync(random.nextInt(1, MAX_SHARD_COUNT + 1)));
             case MOVE -> countSuccess(event, admin.moveShardAsync(shard, target.instanceId));
             case PIN -> countSuccess(event, admin.pinShardAsync(shard, target.instanceId));
@@ -153,6 +172,11 @@ final class ShardWorkload {
         }
     }
 
+    private void shiftLoads() {
+        Arrays.setAll(shardLoads, _ -> Math.pow(10, random.nextInt(3)));
+        runningProcesses.forEach(ShardProcess::reportLoads);
+    }
+
     private void countSuccess(Event event, CompletableFuture<Long> command) {
         operator.onCompletion(command, _ -> scheduler.incrementCounter("shards." + event + ".OK"), _ -> {});
     }
@@ -162,12 +186,15 @@ final class ShardWorkload {
     }
 
     void readStatus() {
-        if (faultsActive) {
-            operator.onCompletion(operatorNamespace.listShardSetsAsync(), this::countStuckWorkers, _ -> {});
-            operator.onCompletion(
-                    operatorNamespace.getShardSetStatusAsync(SHARD_SET), tableChecker::addStatus, _ -> {});
-        } else {
-            operator.onCompletion(operatorNamespace.getShardSetStatusAsync(SHARD_SET), read -> status = read, _ -> {});
+        Consumer<ShardSetStatus> consumer = faultsActive ? tableChecker::addStatus : read -> status = read;
+        operator.onCompletion(operatorNamespace.listShardSetsAsync(), this::countStuckWorkers, _ -> {});
+        operator.onCompletion(
+                operatorNamespace.getShardSetStatusAsync(SHARD_SET), consumer.andThen(this::countLoadMoves), _ -> {});
+    }
+
+    private void countLoadMoves(ShardSetStatus read) {
+        if (read.statistics().loadMoveCount() > 0) {
+            scheduler.incrementCounter("shards.load_move");
         }
     }
 

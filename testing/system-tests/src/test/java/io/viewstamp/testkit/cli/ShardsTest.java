@@ -10,6 +10,7 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -67,6 +68,42 @@ class ShardsTest {
     void stopProcesses() {
         cli.close();
         cluster.getProxy().heal();
+    }
+
+    @Test
+    void loadEventsGiveAnOversizedShardAWorkerToItself() throws Exception {
+        String script = """
+                while IFS=' ,:{}' read -r _ _ event _ shard _; do
+                  if [[ $event == '"release"' ]]; then
+                    echo '{"event": "released", "shard": '$shard'}'
+                  else
+                    echo '{"event": "load", "shard": '$shard', "load": '$((shard == 0 ? 100 : 1))'.5}'
+                    echo '{"event": "load", "shard": '$shard', "load": NaN}'
+                  fi
+                done
+                """;
+        startWorker("loaded --shards 6 --worker a --key-hashing --ttl 6s", script);
+        startWorker("loaded --shards 6 --worker b --ttl 6s", script);
+
+        Polling.waitUntil("the oversized shard to be alone", Duration.ofSeconds(90), () -> {
+            if (namespace.listShardSets().stream().noneMatch(set -> set.name().equals("loaded"))) {
+                return false;
+            }
+            ShardSetStatus.Shard shard =
+                    namespace.getShardSetStatus("loaded").shards().getFirst();
+            return shard.oversized()
+                    && shard.owner()
+                            .filter(owner -> owner.ownedShardCount() == 1)
+                            .isPresent();
+        });
+
+        assertThat(cli.run("shards status loaded").getText()).contains("100.5 (oversized)");
+        assertThat(cli.run("shards status loaded --workers").getText()).contains("LOAD", "100.5");
+        JsonNode status = cli.run("shards status loaded --json").getJson();
+        assertThat(status.at("/shards/0/load").asDouble()).isEqualTo(100.5);
+        assertThat(status.get("load_move_count").asInt()).isPositive();
+        assertThat(status.get("key_hashing").asBoolean()).isTrue();
+        cli.run("shards resize loaded --shards 7").assertFailure(1, "hash keys");
     }
 
     @Test

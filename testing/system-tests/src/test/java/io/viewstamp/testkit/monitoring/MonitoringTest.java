@@ -8,6 +8,7 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -307,7 +308,7 @@ class MonitoringTest {
         CompletableFuture<Void> released = new CompletableFuture<>();
         try (Session session = namespace.openSession(Duration.ofSeconds(30))) {
             ShardOptions options = ShardOptions.defaults().withMaxShards(1).withReleaseTimeout(Duration.ofMillis(100));
-            session.joinShardSet("loads", 5, "worker", options, new ShardListener() {
+            ShardMembership membership = session.joinShardSet("loads", 5, "worker", options, new ShardListener() {
                 @Override
                 public void onAcquired(int shard, long token) {
                     acquired.complete(null);
@@ -321,6 +322,15 @@ class MonitoringTest {
             acquired.join();
             waitForValueOfPrimary("sharded", "viewstamp_shards", 5);
             waitForValueOfPrimary("sharded", "viewstamp_shards_unowned", 4);
+            int shard = membership.getOwnedShards().getFirst();
+            membership.reportLoad(shard, 12.5);
+            waitForValueOfPrimary("sharded", "viewstamp_shard_load_ratio", 1);
+            LocalNode primary = cluster.findPrimary("sharded");
+            assertThat(scrapeSeries(primary).get("viewstamp_shard_unserved_seconds_total"))
+                    .isPositive();
+            assertThat(scrapeSeries(primary).get("viewstamp_shard_longest_unserved_seconds"))
+                    .isPositive();
+            assertThat(getPath(primary, "/namespace?name=sharded").body()).contains("12.50", "1.00 times its share");
             namespace.getShardSetAdmin("loads").drainWorker("worker");
             waitForValueOfPrimary("sharded", "viewstamp_shard_members_stuck", 1);
             released.complete(null);

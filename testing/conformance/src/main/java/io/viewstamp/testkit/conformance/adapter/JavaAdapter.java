@@ -129,6 +129,11 @@ public final class JavaAdapter {
             case "get_owned_shards" ->
                 completedFuture(JsonCodec.encodeOwnedShards(
                         getTarget(command, Worker.class).membership()));
+            case "report_load" ->
+                completedFuture(getTarget(command, Worker.class).membership())
+                        .thenAccept(membership -> membership.reportLoad(
+                                command.path("shard").asInt(),
+                                Double.parseDouble(command.path("load").asText())));
             case "finish_callback" ->
                 completedFuture(getTarget(command, Worker.class).listener())
                         .thenAccept(listener -> listener.finishCallback(
@@ -259,6 +264,7 @@ public final class JavaAdapter {
         if (command.has("max_shards")) {
             options = options.withMaxShards(command.path("max_shards").asInt());
         }
+        options = options.withKeyHashing(command.path("key_hashing").asBoolean());
         if (command.has("weight")) {
             options = options.withWeight(command.path("weight").asInt());
         }

@@ -32,6 +32,7 @@ public final class Cases {
             new Case("shard-handoff", ShardCases::checkHandoff),
             new Case("shard-callback-failures", ShardCases::checkCallbackFailures),
             new Case("shard-replacement", ShardCases::checkReplacement),
+            new Case("shard-loads", LoadCases::checkLoads),
             new Case("shard-observation", ShardCases::checkObservation),
             new Case("node-faults", NodeFaultCase::checkNodeFaults, true));
 
