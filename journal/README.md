@@ -26,6 +26,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Clients
 
 - [The client's core: timers, failover and threads](decisions/client-core.md)
+- [Why a rolling restart cost live workers their shards](decisions/client-drain.md)
 - [What happens after a leadership deadline passes](decisions/client-leadership.md)
 - [Packaging the client for applications](decisions/client-packaging.md)
 - [Which member a client uses, and what remains of a failover](decisions/client-policy.md)
@@ -62,6 +63,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [The write-ahead log](decisions/write-ahead-log.md)
 - Experiment: [Faults of the data directory](experiments/data-directory-faults.md)
 - Experiment: [Ordinary operations on data directories](experiments/disk-operations.md)
+- Experiment: [Where the time of a failover goes](experiments/failover-stages.md)
 - Experiment: [Failover under full load](experiments/failover.md)
 - Experiment: [Failures inside a node](experiments/node-failures.md)
 - Experiment: [Power loss on separate machines](experiments/power-loss.md)
@@ -99,6 +101,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Continuous backups](decisions/continuous-backup.md)
 - [Flat requests and batched gets](decisions/flat-requests.md)
 - [Peer connections](decisions/peer-connections.md)
+- [Proof of exit](decisions/proof-of-exit.md)
 - [The request path and overload](decisions/request-path.md)
 - [The path between a client and its group](decisions/serving-path.md)
 - Experiment: [Baseline](experiments/baseline.md)

@@ -65,6 +65,7 @@ class Lease:
         # Called when a renewal has made grants usable again.
         self.recovery_listeners: set[Callable[[], None]] = set()
         self.loads = LoadCursor(info.session_id)
+        self.end_listeners: list[Callable[[], None]] = []
         self._end_message = "it was closed"
         self._calls: set[UnaryCall] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -150,6 +151,8 @@ class Lease:
         self.ended.set()
         self.stop_leading(LossReason.SESSION_ENDED)
         self.channel.group_end_listeners.discard(self.end)
+        for listener in self.end_listeners:
+            listener()
         for task in self._background_tasks:
             task.cancel()
         for call in self._calls:

@@ -5,6 +5,7 @@ import os
 from collections.abc import Sequence
 from typing import Self
 
+from viewstamp._core.agent import AgentRegistrar
 from viewstamp._core.arguments import check_name, check_seconds
 from viewstamp._core.channel import Channel
 from viewstamp._core.nodes import NodePool
@@ -21,8 +22,11 @@ DEFAULT_ENDPOINT = "127.0.0.1:7401"
 class Client:
     """The connections to one cluster. Create it with `connect`, once per process."""
 
-    def __init__(self, pool: NodePool, timeout: float) -> None:
+    def __init__(
+        self, pool: NodePool, timeout: float, registrar: AgentRegistrar | None = None
+    ) -> None:
         self._pool = pool
+        self._registrar = registrar
         self._timeout = timeout
         self._channels: dict[str, Channel] = {}
         self._sessions: set[Session] = set()
@@ -33,7 +37,9 @@ class Client:
         """Returns a handle without contacting the cluster."""
         if check_name("namespace", name) not in self._channels:
             self._channels[name] = Channel(self._pool, name)
-        return Namespace(self._channels[name], self._sessions, self._registry, self._timeout)
+        return Namespace(
+            self._channels[name], self._sessions, self._registry, self._registrar, self._timeout
+        )
 
     async def close(self) -> None:
         """Closes all sessions, which releases their shards, and then fails the pending calls."""
@@ -58,6 +64,8 @@ class Client:
         for channel in self._channels.values():
             channel.close()
         self._pool.close()
+        if self._registrar is not None:
+            self._registrar.close()
 
 
 def connect(
@@ -66,12 +74,15 @@ def connect(
     tls: Tls | None = None,
     access_token: str | None = None,
     timeout: float = 10,
+    agent_socket: str | None = None,
 ) -> Client:
     """Returns a client, which connects at its first call.
 
     `endpoints` are HOST:PORT addresses, as a list or separated by commas. Without them, the client
     takes the endpoints and any missing credentials from the variables of the `viewstamp` command.
     `timeout` limits each operation with all its retries, in seconds.
+    `agent_socket` names the `viewstamp agent` that ends the sessions once this process has exited.
+    The default is VIEWSTAMP_AGENT. Pass "" if subprocesses can outlive it and use its grants.
     """
     if endpoints is None:
         endpoints = os.environ.get("VIEWSTAMP_ENDPOINTS") or DEFAULT_ENDPOINT
@@ -85,7 +96,10 @@ def connect(
     if access_token and tls is None:
         raise InvalidArgumentError("access_token needs tls, because it would be sent in plain text")
     pool = NodePool(list(dict.fromkeys(addresses)), tls, access_token or "")
-    return Client(pool, check_seconds("timeout", timeout))
+    if agent_socket is None:
+        agent_socket = os.environ.get("VIEWSTAMP_AGENT", "")
+    registrar = AgentRegistrar(agent_socket) if agent_socket else None
+    return Client(pool, check_seconds("timeout", timeout), registrar)
 
 
 def _read_tls_variables() -> Tls | None:

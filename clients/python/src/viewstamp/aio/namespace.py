@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import hashlib
+import secrets
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Self
 
 from viewstamp import _proto as proto
 from viewstamp._core import clock
+from viewstamp._core.agent import SECRET_BYTES, AgentRegistrar
 from viewstamp._core.arguments import check_integer, check_name, check_seconds, encode_bytes
 from viewstamp._core.calls import UnaryCall
 from viewstamp._core.channel import Channel
@@ -47,6 +51,7 @@ class Namespace:
     _channel: Channel = field(repr=False)
     _open_sessions: set[Session] = field(repr=False)
     _registry: ShardRegistry = field(repr=False)
+    _registrar: AgentRegistrar | None = field(repr=False)
     _timeout: float
     _fence: FencingToken | None = None
     _session_id: int = 0
@@ -158,11 +163,19 @@ class Namespace:
         """Opens a session with a TTL of `ttl` seconds, which the client renews until its close."""
         request = proto.Request()
         request.write.command.open_session.ttl_millis = round(check_seconds("ttl", ttl) * 1000)
+        secret = secrets.token_bytes(SECRET_BYTES)
+        if self._registrar is not None:
+            request.write.command.open_session.secret_hash = hashlib.sha256(secret).digest()
         # A retry may return the result of the first attempt, so the TTL counts from before that.
         first_send_time = clock.get_time()
         call = self._start_call(request)
         info = (await call.future).write.session
         lease = Lease(self._channel, call.group_id, info, first_send_time)
+        if self._registrar is not None:
+            registration = self._registrar.register_session(
+                self.name, call.group_id, lease.reference, secret
+            )
+            lease.end_listeners.append(partial(self._registrar.unregister_session, registration))
         return Session(lease, self._open_sessions, self._registry, self._timeout)
 
     async def revoke_session(self, session_id: int) -> int:

@@ -127,6 +127,15 @@ def connect(
     tls: Tls | None = None,
     access_token: str | None = None,
     timeout: float = 10,
+    agent_socket: str | None = None,
 ) -> Client:
     """Returns a blocking client. `viewstamp.aio.connect` describes the arguments."""
-    return Client(aio.connect(endpoints, tls=tls, access_token=access_token, timeout=timeout))
+    return Client(
+        aio.connect(
+            endpoints,
+            tls=tls,
+            access_token=access_token,
+            timeout=timeout,
+            agent_socket=agent_socket,
+        )
+    )

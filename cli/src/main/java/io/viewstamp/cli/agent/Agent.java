@@ -98,8 +98,7 @@ public final class Agent implements AutoCloseable {
         for (int index = 0; index < registrations.size(); index++) {
             Registration registration = registrations.get(index);
             if (isReady[FIXED_DESCRIPTOR_COUNT + 2 * index + 1]) {
-                registration.hasExited = true;
-                closePidfd(registration);
+                onProcessExit(registration);
             }
             if (isReady[FIXED_DESCRIPTOR_COUNT + 2 * index]) {
                 readSocket(registration);
@@ -109,6 +108,17 @@ public final class Agent implements AutoCloseable {
             readTokens();
         }
         hasAcceptFailed = isReady[0] && !tryAccept();
+    }
+
+    /** After the exit of a supervisor in a container, the pidfd is replaced by that of the container's first process. */
+    private void onProcessExit(Registration registration) {
+        closePidfd(registration);
+        if (registration.hasExited) {
+            registration.awaitedToken = "";
+        }
+        registration.hasExited = true;
+        registration.pidfd = registration.containerPidfd;
+        registration.containerPidfd = CLOSED;
     }
 
     private boolean tryAccept() {
@@ -196,8 +206,11 @@ public final class Agent implements AutoCloseable {
         }
         registration.pidfd = system.openPidfd(registration.pid);
         verifier.verifyPeer(registration.pid, words.get(2), words.get(3), clientPid);
-        // The kernel reports the exit of a namespace's first process only after that of all others in it.
-        registration.awaitedToken = words.size() == 6 && clientPid != 1 ? words.get(5) : "";
+        if (words.size() == 6) {
+            registration.awaitedToken = words.get(5);
+            int containerPid = verifier.findContainerPid(registration.pid, words.get(3));
+            registration.containerPidfd = containerPid == 0 ? CLOSED : system.openPidfd(containerPid);
+        }
         registration.phase = Phase.ACCEPTED;
         system.writeLine(registration.socket, AgentProtocol.ACCEPTED);
     }
@@ -232,6 +245,8 @@ public final class Agent implements AutoCloseable {
     private void releaseRegistration(Registration registration) {
         sessionCount -= registration.sessions.size();
         registration.sessions.clear();
+        system.close(registration.containerPidfd);
+        registration.containerPidfd = CLOSED;
         closePidfd(registration);
     }
 

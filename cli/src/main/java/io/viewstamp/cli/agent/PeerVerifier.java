@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 
 /** Checks that the process at the other end of a socket is the one that the client describes, and not a proxy. */
 final class PeerVerifier {
@@ -50,12 +51,38 @@ final class PeerVerifier {
         }
     }
 
+    /**
+     * Returns the first process of the client's pid namespace, or 0 if that is the agent's, or the process is no ancestor. The
+     * kernel reports its exit only after that of all others in the namespace. It holds its pid for as long as any of them
+     * exists, so a pidfd that is opened afterwards refers to it, or to a process that started after the namespace's end.
+     */
+    int findContainerPid(int peerPid, String clientNamespace) {
+        try {
+            String pid = Integer.toString(peerPid);
+            while (!clientNamespace.equals(pidNamespace)
+                    && AgentProtocol.readPidNamespace(pid).equals(clientNamespace)) {
+                if (isProcessInNamespace(pid, clientNamespace, 1)) {
+                    return Integer.parseInt(pid);
+                }
+                pid = readStatusField(pid, "PPid").getFirst();
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(PeerVerifier.class).debug("cannot read an ancestor of pid={}", peerPid, e);
+        }
+        return 0;
+    }
+
     /** Returns the pids of {@code process} from the namespace of /proc down to its own. */
     private static List<String> listNestedPids(String process) throws IOException {
+        return readStatusField(process, "NSpid");
+    }
+
+    private static List<String> readStatusField(String process, String name) throws IOException {
+        String prefix = name + ":\t";
         return Files.readAllLines(Path.of("/proc", process, "status"), StandardCharsets.ISO_8859_1).stream()
-                .filter(line -> line.startsWith("NSpid:\t"))
-                .map(line -> List.of(line.substring("NSpid:\t".length()).split("\t", -1)))
+                .filter(line -> line.startsWith(prefix))
+                .map(line -> List.of(line.substring(prefix.length()).split("\t", -1)))
                 .findFirst()
-                .orElseThrow(() -> new IOException("/proc/" + process + "/status has no NSpid"));
+                .orElseThrow(() -> new IOException("/proc/" + process + "/status has no " + name));
     }
 }

@@ -24,6 +24,9 @@ final class Registration {
     /** The token that a supervisor's reaper has yet to write, or empty. */
     String awaitedToken = "";
 
+    /** Of the first process in a supervisor's container. Its exit replaces the token, whose writer dies with it. */
+    int containerPidfd = CLOSED;
+
     boolean hasExited;
     long closedNanos;
 

@@ -7,6 +7,7 @@ import io.viewstamp.client.Page;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
+import io.viewstamp.testkit.cluster.AgentProcess;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
@@ -73,11 +74,13 @@ public final class Demo implements Callable<Integer> {
         if (logDirectory != null) {
             options.setLogDirectory(logDirectory);
         }
-        printStep("Starting " + NODE_COUNT + " node processes.");
-        try (LocalCluster cluster = LocalCluster.start(options)) {
+        printStep("Starting " + NODE_COUNT + " node processes and an agent.");
+        try (LocalCluster cluster = LocalCluster.start(options);
+                AgentProcess agent = new AgentProcess(
+                        cluster.getDirectory().resolve("agent.sock"), cluster.getEndpoints(), List.of())) {
             Namespace namespace = cluster.getClient().getNamespace(Worker.NAMESPACE);
             try {
-                startWorkers(cluster);
+                startWorkers(cluster, agent);
                 killPrimary(cluster);
                 killWorker("worker-1", namespace);
             } finally {
@@ -88,20 +91,20 @@ public final class Demo implements Callable<Integer> {
         }
     }
 
-    private void startWorkers(LocalCluster cluster) throws InterruptedException {
+    private void startWorkers(LocalCluster cluster, AgentProcess agent) throws InterruptedException {
         printStep("worker-1 joins a set of " + Worker.SHARD_COUNT
                 + " shards. An owner keeps writing with its shard's fencing token.");
-        startWorker("worker-1", cluster);
+        startWorker("worker-1", cluster, agent);
         waitUntilBalanced();
         printStep("worker-2 and worker-3 join.");
-        startWorker("worker-2", cluster);
-        startWorker("worker-3", cluster);
+        startWorker("worker-2", cluster, agent);
+        startWorker("worker-3", cluster, agent);
         waitUntilBalanced();
         Thread.sleep(STEADY_PERIOD);
     }
 
-    private void startWorker(String name, LocalCluster cluster) {
-        workers.put(name, new WorkerProcess(name, cluster.getEndpoints(), record));
+    private void startWorker(String name, LocalCluster cluster, AgentProcess agent) {
+        workers.put(name, new WorkerProcess(name, cluster.getEndpoints(), agent, record));
     }
 
     private void killPrimary(LocalCluster cluster) throws InterruptedException {
@@ -122,8 +125,8 @@ public final class Demo implements Callable<Integer> {
     private void killWorker(String name, Namespace namespace) throws InterruptedException {
         int shard = record.listShards(name).getFirst();
         long oldToken = record.getGrant(shard).token();
-        printStep("kill -9 " + name + ". Its shards move when its session expires (TTL "
-                + Worker.SESSION_TTL.toSeconds() + " s).");
+        printStep("kill -9 " + name + ". The agent sees the exit, so its shards do not wait for the TTL of "
+                + Worker.SESSION_TTL.toSeconds() + " s.");
         Objects.requireNonNull(workers.remove(name)).close();
         waitUntilBalanced();
         printStep("Writing to shard " + shard + " with the old token " + oldToken + ", as a delayed request of " + name

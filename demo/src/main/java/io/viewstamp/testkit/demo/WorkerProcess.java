@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.demo;
 
+import io.viewstamp.client.agent.AgentProtocol;
+import io.viewstamp.testkit.cluster.AgentProcess;
 import io.viewstamp.testkit.process.ChildProcesses;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -10,13 +12,16 @@ final class WorkerProcess implements AutoCloseable {
     private final Process process;
     private final CompletableFuture<Void> outputEnded;
 
-    WorkerProcess(String name, List<String> endpoints, RunRecord record) {
-        process = ChildProcesses.start(new ProcessBuilder(ChildProcesses.buildJavaCommand(
+    WorkerProcess(String name, List<String> endpoints, AgentProcess agent, RunRecord record) {
+        ProcessBuilder builder = new ProcessBuilder(ChildProcesses.buildJavaCommand(
                         "client",
                         List.of("-Dorg.slf4j.simpleLogger.defaultLogLevel=error"),
                         Worker.class,
                         List.of(name, String.join(",", endpoints))))
-                .redirectError(ProcessBuilder.Redirect.INHERIT));
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment()
+                .put(AgentProtocol.SOCKET_VARIABLE, agent.getSocket().toString());
+        process = ChildProcesses.start(builder);
         outputEnded = CompletableFuture.runAsync(
                 () -> process.inputReader(StandardCharsets.UTF_8)
                         .lines()

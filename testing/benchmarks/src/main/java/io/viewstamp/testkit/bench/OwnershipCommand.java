@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.bench;
 
+import io.viewstamp.testkit.cluster.AgentProcess;
 import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.cluster.PacketFilter;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
@@ -9,6 +10,7 @@ import io.viewstamp.testkit.helix.HelixController;
 import io.viewstamp.testkit.load.HistoryDirectory;
 import io.viewstamp.testkit.ownership.WorkerKind;
 import io.viewstamp.testkit.ownership.WorkerLauncher;
+import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.workload.Workload;
 import io.viewstamp.testkit.zookeeper.ZooKeeperDriver;
 import java.io.IOException;
@@ -46,6 +48,9 @@ final class OwnershipCommand implements Callable<Integer> {
 
     @Option(names = "--shards-join", description = "Runs each worker as the command of 'viewstamp shards join'.")
     private boolean shardsJoin;
+
+    @Option(names = "--no-agent", description = "Runs no 'viewstamp agent', as with Helix and --release-from.")
+    private boolean noAgent;
 
     @Option(
             names = "--release-from",
@@ -130,19 +135,29 @@ final class OwnershipCommand implements Callable<Integer> {
         List<String> jvmOptions = new ArrayList<>(helix && options.small ? List.of("-Xms256m", "-Xmx256m") : List.of());
         jvmOptions.addAll(nodeJvmOptions);
         try (Driver.Cluster cluster = driver.startCluster(new Driver.Layout(
-                options.getNodeCount(),
-                cores.coresByNode(),
-                jvmOptions,
-                logDirectory,
-                hasPartition(),
-                /* shortTimeouts= */ !options.small,
-                earlierBuild))) {
+                        options.getNodeCount(),
+                        cores.coresByNode(),
+                        jvmOptions,
+                        logDirectory,
+                        hasPartition(),
+                        /* shortTimeouts= */ !options.small,
+                        earlierBuild));
+                TemporaryDirectory socketDirectory = new TemporaryDirectory(Path.of("/tmp"));
+                AgentProcess agent = helix || noAgent || earlierBuild != null
+                        ? null
+                        : new AgentProcess(
+                                ChildProcesses.buildPinningPrefix(cores.generatorCores()),
+                                socketDirectory.getPath().resolve("agent.sock"),
+                                cluster.getEndpoints(),
+                                List.of(),
+                                logDirectory.resolve("agent.log"))) {
             WorkerLauncher launcher = new WorkerLauncher(
                     helix ? WorkerKind.HELIX : shardsJoin ? WorkerKind.JOIN : WorkerKind.JAVA,
                     options.createWorkload(),
                     cluster.getEndpoints(),
                     cores.generatorCores(),
                     earlierBuild,
+                    agent == null ? null : agent.getSocket(),
                     history.getPath(),
                     logDirectory);
             HelixController.Settings controllerSettings = helix
@@ -158,6 +173,7 @@ final class OwnershipCommand implements Callable<Integer> {
                     .addField("workload", "ownership")
                     .addField("system", system)
                     .addField("worker_kind", launcher.kind().name().toLowerCase(Locale.ROOT))
+                    .addField("agent_count", agent == null ? 0 : 1)
                     .addField("worker_count", options.getWorkerCount())
                     .addField("shard_count", launcher.workload().shardCount())
                     .addField("router_count", options.getRouterCount())

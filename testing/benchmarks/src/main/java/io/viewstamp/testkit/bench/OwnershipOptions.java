@@ -47,7 +47,7 @@ final class OwnershipOptions {
             names = "--phases",
             paramLabel = "LIST",
             split = ",",
-            description = "deploy, scale-out, kill, crash or silent, each optionally followed by +node-kill,"
+            description = "deploy, scale-out, kill, kill-all, crash or silent, each optionally followed by +node-kill,"
                     + " +node-pause or +node-partition; or 'all'. Default: ${DEFAULT-VALUE}.")
     private List<String> phaseNames = List.of(
             "deploy",

@@ -13,6 +13,7 @@ record Phase(Event event, @Nullable Fault nodeFault) {
         DEPLOY,
         SCALE_OUT,
         KILL,
+        KILL_ALL,
         CRASH,
         SILENT
     }
@@ -28,12 +29,13 @@ record Phase(Event event, @Nullable Fault nodeFault) {
         for (String name : names) {
             List<Phase> matches = known.stream()
                     .filter(phase -> name.equals("all")
-                            ? phase.event() != Event.CRASH
+                            ? phase.event() != Event.CRASH && phase.event() != Event.KILL_ALL
                             : phase.getName().equals(name))
                     .toList();
             if (matches.isEmpty()) {
-                throw new IllegalArgumentException("--phases=" + name + " must be 'all', or deploy, scale-out, kill,"
-                        + " crash or silent, optionally followed by +node-kill, +node-pause or +node-partition");
+                throw new IllegalArgumentException(
+                        "--phases=" + name + " must be 'all', or deploy, scale-out, kill,"
+                                + " kill-all, crash or silent, optionally followed by +node-kill, +node-pause or +node-partition");
             }
             phases.addAll(matches);
         }

@@ -129,10 +129,10 @@ final class PhaseSequence {
                 fleet.startWorkers(batchSize);
                 failNode(phase, primary, Duration.ZERO);
             }
-            case KILL, CRASH -> {
+            case KILL, KILL_ALL, CRASH -> {
                 failNode(phase, primary, Duration.ZERO);
                 fleet.failWorkers(
-                        options.getFailureCount(), phase.event() == Phase.Event.KILL ? Failure.KILL : Failure.CRASH);
+                        options.getFailureCount(), Failure.valueOf(phase.event().name()));
             }
             case SILENT -> {
                 fleet.failWorkers(options.getFailureCount(), Failure.SILENCE);

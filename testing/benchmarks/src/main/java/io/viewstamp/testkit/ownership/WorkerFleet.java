@@ -28,8 +28,10 @@ public final class WorkerFleet implements AutoCloseable {
 
     /** How a worker fails. */
     public enum Failure {
-        /** SIGKILL for all its processes. */
+        /** SIGKILL for the application and its supervisor. */
         KILL,
+        /** Also for the supervisor's reaper and watchdog. That leaves no proof of exit, so the TTL applies. */
+        KILL_ALL,
         /** SIGKILL for the application, but not for its supervisor. */
         CRASH,
         /** SIGSTOP for all its processes. */
@@ -90,7 +92,8 @@ public final class WorkerFleet implements AutoCloseable {
                 .toList();
         targets.forEach(WorkerProcess::sampleCpuTime);
         Consumer<WorkerProcess> action = switch (failure) {
-            case KILL -> worker -> worker.signalAllProcesses(Signal.KILL);
+            case KILL -> WorkerProcess::killSupervisorAndApplication;
+            case KILL_ALL -> worker -> worker.signalAllProcesses(Signal.KILL);
             case CRASH -> WorkerProcess::killApplication;
             case SILENCE ->
                 worker -> {

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.ownership;
 
+import io.viewstamp.testkit.cluster.AgentProcess;
 import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.helix.HelixWorker;
 import io.viewstamp.testkit.load.JsonArguments;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Builds the command lines of the workers.
  *
  * @param cores the cores to pin them to; empty for no pinning
+ * @param agentSocket null without an agent
  * @param earlierBuild the source of the client and of {@code shards join}; null for this version
  */
 public record WorkerLauncher(
@@ -26,6 +28,7 @@ public record WorkerLauncher(
         List<String> endpoints,
         List<Integer> cores,
         @Nullable EarlierBuild earlierBuild,
+        @Nullable Path agentSocket,
         Path historyDirectory,
         Path logDirectory) {
     /** Otherwise each of a hundred JVMs sizes its heap and its thread pools for the whole machine. */
@@ -35,6 +38,9 @@ public record WorkerLauncher(
         WorkerSettings settings =
                 new WorkerSettings(workload, endpoints, historyDirectory.toString(), name, zone, version);
         List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));
+        if (agentSocket != null) {
+            command.addAll(AgentProcess.buildClientPrefix(agentSocket));
+        }
         if (kind == WorkerKind.JOIN) {
             List<String> arguments = SupervisedWorker.listJoinArguments(settings);
             command.addAll(

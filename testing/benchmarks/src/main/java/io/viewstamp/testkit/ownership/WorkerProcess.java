@@ -44,6 +44,11 @@ final class WorkerProcess {
         processes.stream().filter(ProcessHandle::isAlive).forEach(process -> signal.sendToProcess(process.pid()));
     }
 
+    void killSupervisorAndApplication() {
+        root.getProcess().toHandle().destroyForcibly();
+        killApplication();
+    }
+
     void killApplication() {
         processes.stream().filter(process -> process.pid() == applicationPid).forEach(ProcessHandle::destroyForcibly);
     }

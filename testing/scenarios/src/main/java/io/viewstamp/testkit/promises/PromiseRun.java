@@ -112,6 +112,7 @@ final class PromiseRun {
                 Workers.sleepMillis(stepRandom.nextInt(1000));
             });
         }
+        workers.startWorker("exits", new ExitWorkload(record, target.getCluster(), TestCluster.MOVING)::runStep);
         KeyWorkload large = new KeyWorkload(target.getNamespace(CLIENT_NAMES.getFirst(), TestCluster.MOVING));
         workers.startWorker("large-writer", large::writeLargeKey);
         workers.startWorker("large-reader", large::listLargeKeys);

@@ -140,6 +140,8 @@ final class ReplacementScenarios {
         oldSampler.takeSample(oldGrant::isLeader);
         LockProbe lock = new LockProbe(record);
         lock.takeFirstLock(oldHolder.getNamespace());
+        ExitWorkload exits = new ExitWorkload(record, target.getCluster(), namespaceName);
+        long oldGroupId = exits.findGroupId();
         target.getProxy().isolate(oldLeaderName);
         record.addEvent(new Replacement(promise, namespaceName, record.getNanos()));
         replacement.run();
@@ -160,6 +162,7 @@ final class ReplacementScenarios {
             newSampler.recordGrant(false, false, Event.NEVER);
         }
         target.getProxy().setFaultBothWays(List.of(oldLeaderName), List.of(FaultProxy.ANY), LinkFault.NONE);
+        exits.observeWrongReport("a report for the replaced group", report -> report.setGroupId(oldGroupId));
         observeError("the session", oldSession.whenEnded(), promise);
         observeError("the watch", watch.whenEnded(), promise);
     }

@@ -255,6 +255,8 @@ class PromiseTest {
                     SHARD_ACQUISITION_FAILURE,
                     SHARD_OBSERVATIONS,
                     SESSIONS_SURVIVE_OUTAGES,
+                    LIVE_SESSIONS_SURVIVE_AGENTS,
+                    EXIT_ENDS_SESSIONS,
                     EPHEMERAL_KEYS,
                     REPLACEMENT_ENDS_SESSIONS,
                     LOCKS_AFTER_REPLACEMENT,

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A process with one client. */
 final class ClientProcess {
@@ -29,6 +30,11 @@ final class ClientProcess {
     private long callbackDelayEndNanos = Long.MIN_VALUE;
 
     ClientProcess(Cluster cluster, String host, Duration timeout, SplittableRandom random) {
+        this(cluster, host, timeout, random, null);
+    }
+
+    ClientProcess(
+            Cluster cluster, String host, Duration timeout, SplittableRandom random, @Nullable SimulatedAgent agent) {
         this.random = random;
         scheduler = cluster.getScheduler();
         process = new SimulatedProcess(scheduler, host, random.split());
@@ -39,6 +45,7 @@ final class ClientProcess {
                 .timeout(timeout)
                 .environment(runtime, runtime)
                 .random(random.split())
+                .sessionRegistrar(agent)
                 .callbackExecutor((SimulatedExecutor) this::runCallback)
                 .build();
     }

@@ -10,9 +10,12 @@ import io.viewstamp.testkit.history.History;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -38,6 +41,10 @@ public final class Workload {
     private final ReleaseWorkload releases;
     private final CounterWorkload counter;
     private final List<Worker> workers = new ArrayList<>();
+
+    /** The first host has no agent. */
+    private final Map<String, SimulatedAgent> agentsByHost = new TreeMap<>();
+
     private final Set<String> missingReads = new TreeSet<>();
     private int workerCount;
     private boolean faultsActive;
@@ -112,6 +119,9 @@ public final class Workload {
 
     /** Starts the workers, their faults and the administrative commands. */
     public void start() {
+        for (String host : workerHosts.subList(1, workerHosts.size())) {
+            agentsByHost.put(host, new SimulatedAgent(new ClientProcess(cluster, host, ADMIN_TIMEOUT, random.split())));
+        }
         workerHosts.forEach(host -> workers.add(startWorker(host)));
         faultsActive = true;
         administrator.start();
@@ -130,7 +140,7 @@ public final class Workload {
         }
         Duration timeout = Duration.ofMillis(drawLogUniform(random, 400, 8000));
         return new Worker(
-                new ClientProcess(cluster, host, timeout, random.split()),
+                new ClientProcess(cluster, host, timeout, random.split(), agentsByHost.get(host)),
                 host + "." + ++workerCount,
                 usedNamespaces,
                 recorder);
@@ -163,6 +173,7 @@ public final class Workload {
     private void injectWorkerFault(int index) {
         Worker worker = workers.get(index);
         String host = workerHosts.get(index);
+        agentsByHost.values().forEach(SimulatedAgent::sendWrongReport);
         switch (random.nextInt(3)) {
             case 0 -> {
                 recordFault("WORKER_PAUSE", host);
@@ -171,6 +182,7 @@ public final class Workload {
             case 1 -> {
                 recordFault("WORKER_CRASH", host);
                 worker.terminate(random.nextBoolean());
+                Optional.ofNullable(agentsByHost.get(host)).ifPresent(SimulatedAgent::reportExit);
                 workers.set(index, startWorker(host));
             }
             default -> {

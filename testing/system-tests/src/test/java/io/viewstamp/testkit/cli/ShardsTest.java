@@ -17,6 +17,7 @@ import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,12 @@ class ShardsTest {
             done
             exit 7
             """;
+
+    private static final String HEARTBEAT_WORKER = WORKER.replace("  else\n", """
+              elif [[ $event == '"heartbeat"' ]]; then
+                echo '{"event": "heartbeat"}'
+              else
+            """);
 
     private static LocalCluster cluster;
     private final CommandRunner cli = new CommandRunner(cluster.getEndpoints());
@@ -124,6 +131,57 @@ class ShardsTest {
         assertThat(second.waitFor()).isEqualTo(7);
         assertThat(cli.run("shards status deploy").getText()).containsPattern("1 +- +- +reserved +v2");
         assertThat(cli.run("shards list").getText()).containsPattern("deploy +2 +0 +2 +2");
+    }
+
+    @Test
+    void predecessorServesUntilItsSuccessorIsReady(@TempDir Path directory) throws Exception {
+        String arguments = "ready --shards 1 --instance-id pod --wait-ready --worker ";
+        String ready = "echo '{\"event\": \"ready\"}'\n";
+        Process first = startWorker(arguments + "v1", ready + WORKER);
+        expectLines(first, "acquired 0");
+        long token = namespace.getLeader("ready/0").orElseThrow().token();
+
+        assertThat(startWorker(arguments + "broken", "exit 9").waitFor()).isEqualTo(9);
+        Process stopped = startWorker(arguments + "stopped", "echo starting\n" + WORKER);
+        expectLines(stopped, "starting");
+        Signal.TERM.sendToProcess(stopped.pid());
+        assertThat(stopped.waitFor()).isEqualTo(7);
+        assertThat(startWorker("ready --shards 2 --wait-ready --worker refused", ready + WORKER)
+                        .waitFor())
+                .isEqualTo(2);
+        // The heartbeat timeout does not apply before "ready".
+        Path gate = directory.resolve("gate");
+        Process slow = startWorker(
+                arguments + "v2 --heartbeat-timeout 5s",
+                "sleep 6; echo starting; until [[ -e " + gate + " ]]; do sleep 0.05; done\n" + ready
+                        + HEARTBEAT_WORKER);
+        expectLines(slow, "starting");
+        assertThat(namespace.getLeader("ready/0").orElseThrow().token()).isEqualTo(token);
+
+        Files.createFile(gate);
+
+        expectLines(first, "handoff 0");
+        expectLines(slow, "acquired 0");
+        assertThat(first.waitFor()).isZero();
+    }
+
+    @Test
+    void stoppedCommandIsKilledAndItsShardsMove() throws Exception {
+        Process frozen = startWorker(
+                "frozen --shards 1 --worker a --ttl 60s --heartbeat-timeout 4s", "echo $$\n" + HEARTBEAT_WORKER);
+        ProcessHandle command =
+                ProcessHandle.of(Long.parseLong(CommandRunner.readLine(frozen))).orElseThrow();
+        expectLines(frozen, "acquired 0");
+        Process successor = startWorker("frozen --shards 1 --worker b", WORKER);
+        assertThat(frozen.waitFor(Duration.ofSeconds(6)))
+                .as("a command that answers is ended")
+                .isFalse();
+
+        Signal.STOP.sendToProcess(command.pid());
+
+        expectLines(successor, "acquired 0");
+        assertThat(command.isAlive()).isFalse();
+        assertThat(frozen.waitFor()).isEqualTo(3);
     }
 
     @Test

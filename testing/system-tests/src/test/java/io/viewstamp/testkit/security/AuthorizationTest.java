@@ -30,6 +30,8 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.protocol.SetLockWaitRequest;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
@@ -137,6 +139,46 @@ class AuthorizationTest extends SecuredClusterFixture {
                 RawConnection writer = connectAs("writer")) {
             assertThat(reader.callNode(request).getFailure().getCode()).isEqualTo(FailureCode.PERMISSION_DENIED);
             assertThat(writer.callNode(request).getAdmin().getProcessNumber()).isPositive();
+        }
+    }
+
+    @Test
+    void reportOfAnExitNeedsNoRightButTheNameAndTheGroupId() throws Exception {
+        ByteString secret = ByteString.copyFromUtf8("secret");
+        Command.Builder opening = Command.newBuilder();
+        opening.getOpenSessionBuilder()
+                .setTtlMillis(600_000)
+                .setSecretHash(ByteString.copyFrom(SessionSecrets.computeHash(secret)));
+        SessionInfo session = cluster.getClient()
+                .getNamespace("secrets")
+                .getRaw()
+                .execute(opening.build())
+                .join()
+                .getSession();
+        Request.Builder report = Request.newBuilder().setGroupId(secretsGroupId);
+        report.getReportExitBuilder()
+                .setNamespace("orders")
+                .setGroupId(secretsGroupId)
+                .setSecret(secret)
+                .getSessionBuilder()
+                .setSessionId(session.getSessionId())
+                .setGeneration(session.getGeneration());
+        try (RawConnection raw = connectAs("reader");
+                ViewstampClient agent = openClient("reader")) {
+            assertThat(raw.callNode(report).getFailure().getCode()).isEqualTo(FailureCode.PERMISSION_DENIED);
+            Request.Builder resolve = Request.newBuilder();
+            resolve.getResolveBuilder().setNamespace("secrets").setKnownGroupId(ordersGroupId);
+            assertThat(raw.callNode(resolve).getFailure().getCode()).isEqualTo(FailureCode.PERMISSION_DENIED);
+
+            report.getReportExitBuilder().setNamespace("secrets");
+            Namespace secrets = agent.getNamespace("secrets");
+            assertThat(secrets.getRaw()
+                            .call(report.build())
+                            .join()
+                            .getReportExit()
+                            .getEnded())
+                    .isTrue();
+            assertFailure(() -> secrets.get("key"), FailureCode.PERMISSION_DENIED, "no read right");
         }
     }
 

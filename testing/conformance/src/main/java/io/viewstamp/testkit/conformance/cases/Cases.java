@@ -29,6 +29,7 @@ public final class Cases {
             new Case("retried-opening", DeadlineCases::checkRetriedOpening),
             new Case("lost-grants", DeadlineCases::checkLostGrants),
             new Case("paused-process", DeadlineCases::checkPausedProcess),
+            new Case("agent", AgentCase::checkRegistration),
             new Case("shard-handoff", ShardCases::checkHandoff),
             new Case("shard-callback-failures", ShardCases::checkCallbackFailures),
             new Case("shard-replacement", ShardCases::checkReplacement),
