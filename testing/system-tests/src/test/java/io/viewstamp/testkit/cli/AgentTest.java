@@ -184,7 +184,7 @@ class AgentTest extends AgentFixture {
             cli.run("backup " + backup + " -n restored").getText();
             getNamespace("restored").revokeSession(old.info().getSessionId());
             cli.run("namespace delete restored --yes").getText();
-            cli.run("restore " + backup).getText();
+            cli.run("restore " + backup + " -n restored").getText();
         }
         // Even the secret is the same.
         TestSession successor = openSession("restored", secret);

@@ -168,18 +168,17 @@ class ShardsTest {
     @Test
     void stoppedCommandIsKilledAndItsShardsMove() throws Exception {
         Process frozen = startWorker(
-                "frozen --shards 1 --worker a --ttl 60s --heartbeat-timeout 4s", "echo $$\n" + HEARTBEAT_WORKER);
+                "frozen --shards 1 --worker a --release-timeout 1h --heartbeat-timeout 4s", "echo $$\n" + HEARTBEAT_WORKER);
         ProcessHandle command =
                 ProcessHandle.of(Long.parseLong(CommandRunner.readLine(frozen))).orElseThrow();
         expectLines(frozen, "acquired 0");
-        Process successor = startWorker("frozen --shards 1 --worker b", WORKER);
         assertThat(frozen.waitFor(Duration.ofSeconds(6)))
                 .as("a command that answers is ended")
                 .isFalse();
 
         Signal.STOP.sendToProcess(command.pid());
 
-        expectLines(successor, "acquired 0");
+        expectLines(startWorker("frozen --shards 1 --worker b", WORKER), "acquired 0");
         assertThat(command.isAlive()).isFalse();
         assertThat(frozen.waitFor()).isEqualTo(3);
     }
