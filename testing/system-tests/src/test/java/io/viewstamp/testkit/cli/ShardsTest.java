@@ -168,7 +168,8 @@ class ShardsTest {
     @Test
     void stoppedCommandIsKilledAndItsShardsMove() throws Exception {
         Process frozen = startWorker(
-                "frozen --shards 1 --worker a --release-timeout 1h --heartbeat-timeout 4s", "echo $$\n" + HEARTBEAT_WORKER);
+                "frozen --shards 1 --worker a --release-timeout 1h --heartbeat-timeout 4s",
+                "echo $$\n" + HEARTBEAT_WORKER);
         ProcessHandle command =
                 ProcessHandle.of(Long.parseLong(CommandRunner.readLine(frozen))).orElseThrow();
         expectLines(frozen, "acquired 0");
