@@ -62,6 +62,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. Its log has the cause."
+      - alert: ViewstampNodeSick
+        # A node without load can look healthy for a while. The sick node itself may answer no scrape.
+        expr: max(max_over_time(viewstamp_nodes_sick[5m])) > 0
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: A node is slow or keeps failing. "viewstamp status" names it and the reason.
+      - alert: ViewstampLinkFaulty
+        expr: viewstamp_faulty_links > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A link of {{ $labels.instance }} is slow or cut. "viewstamp status" names its other end.
       - alert: ViewstampGroupDegraded
         expr: min(viewstamp_groups_degraded) > 0
         for: 5m
@@ -73,7 +86,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has a replica that is not caught up. Its status page names it."
+          summary: "{{ $labels.instance }} is sick or has a replica that is not caught up. Its status page has the reason."
       - alert: ViewstampFrequentViewChanges
         # One failover raises the counter in one minute only, however many groups it affects.
         # increase() would need two samples within that minute, and the default scrape interval gives one.

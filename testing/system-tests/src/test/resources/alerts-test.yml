@@ -26,6 +26,8 @@ tests:
       - {series: 'viewstamp_request_failures_total{job="viewstamp",code="overloaded"}', values: '0+120x30'}
       - {series: 'viewstamp_max_quota_usage_ratio{job="viewstamp"}', values: '0.9+0x30'}
       - {series: 'viewstamp_lock_waits_unstated{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_nodes_sick{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_faulty_links{job="viewstamp"}', values: '1+0x30'}
       - {series: 'viewstamp_resource_used{job="viewstamp",resource="memory_bytes"}', values: '90+0x30'}
       - {series: 'viewstamp_resource_limit{job="viewstamp",resource="memory_bytes"}', values: '100+0x30'}
       - {series: 'jvm_memory_used_bytes{job="viewstamp",area="heap"}', values: '95+0x30'}
@@ -44,6 +46,8 @@ tests:
           - {labels: '{alertname="ViewstampShardOversized"}', value: 1}
           - {labels: '{alertname="ViewstampShardStandbysMissing"}', value: 1}
           - {labels: '{alertname="ViewstampNodeDown"}', value: 1}
+          - {labels: '{alertname="ViewstampNodeSick"}', value: 1}
+          - {labels: '{alertname="ViewstampLinkFaulty"}', value: 1}
           - {labels: '{alertname="ViewstampGroupDegraded"}', value: 1}
           - {labels: '{alertname="ViewstampNodeNotReady"}', value: 1}
           - {labels: '{alertname="ViewstampFrequentViewChanges"}', value: 1}

@@ -38,6 +38,8 @@ public interface ClusterDirectory {
     /** Returns true if the process of {@code node} appears to run, even with a stalled disk or event loop. */
     boolean isRunning(String node);
 
+    ClusterHealth getHealth();
+
     /** Returns true if this node's heartbeats report a stalled disk or event loop. */
     boolean isOwnNodeStalled();
 

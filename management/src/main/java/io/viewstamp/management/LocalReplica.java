@@ -32,6 +32,19 @@ public record LocalReplica(
         long requestCount,
         int featureLevel) {
 
+    /** Returns how the member {@code ownName} watches another member. A group of five can lose its primary and the successor at once. */
+    public Watch getWatch(String ownName, String member) {
+        if (!members.contains(ownName)) {
+            return Watch.SLOW;
+        }
+        if (member.equals(primary)) {
+            return Watch.PRIMARY;
+        }
+        String successor = members.get((members.indexOf(primary) + 1) % members.size());
+        boolean involvesSuccessor = members.size() > 3 && (member.equals(successor) || ownName.equals(successor));
+        return ownName.equals(primary) || involvesSuccessor ? Watch.FAST : Watch.SLOW;
+    }
+
     /** The replica's status, reduced to what the manager distinguishes. */
     public enum Phase {
         /** A primary or backup in normal operation. */

@@ -32,6 +32,9 @@ public interface Manager extends ClusterDirectory, PlacementControl {
     /** A connection attempt to {@code node} was refused, which fails the node at once. */
     void onPeerRefused(String node);
 
+    /** {@code node} has answered {@link ManagerHost#sendLinkProbe}. */
+    void onLinkProbeResponse(String node, ProbeResponse response);
+
     /**
      * A local replica started or changed. If the group's descriptor is known, a later epoch and a new primary are
      * published from this report; the first descriptor of a group always comes from {@link #publishDescriptor}.

@@ -32,6 +32,9 @@ public interface ManagerHost {
     /** Returns how long the disk sync in progress has taken, or 0. */
     long getSyncStallNanos();
 
+    /** Returns the duration of the latest completed disk sync. */
+    long getLastSyncNanos();
+
     /** Returns the number of completed disk syncs, which may wrap around. */
     default int getSyncCount() {
         return 0;
@@ -40,8 +43,12 @@ public interface ManagerHost {
     /** Returns the longest time for which another event loop of this node has not run. */
     long getLoopStallNanos();
 
-    /** Returns how late the timers of this node's slowest event loop run at present. */
-    long getLoopDelayNanos();
+    /**
+     * Sends a probe over a connection that the replicas use, for {@link Manager#onLinkProbeResponse}. It may be lost.
+     *
+     * @param connectionIndex selects among several connections, modulo their number
+     */
+    void sendLinkProbe(String node, int connectionIndex, long sentNanos);
 
     /** Returns true while this node transfers its primaries because no checkpoint frees its logs. */
     default boolean cannotFreeLog() {
@@ -70,8 +77,8 @@ public interface ManagerHost {
     /** The failure detector's verdict changed. A node is reachable until stated otherwise. */
     void onReachabilityChanged(String node, boolean reachable);
 
-    /** {@code nodes}, which may include this one, are loading or slow. Other members are preferable as new primaries. */
-    void onImpairedNodesChanged(Set<String> nodes);
+    /** The verdicts, which may concern this node too, have changed. */
+    void onHealthChanged(ClusterHealth health);
 
     /** {@code nodes}, which may include this one, run and complete syncs, but so slowly that they are at times unreachable. */
     void onSlowDiskNodesChanged(Set<String> nodes);

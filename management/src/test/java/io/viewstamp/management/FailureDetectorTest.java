@@ -46,13 +46,13 @@ class FailureDetectorTest {
     }
 
     @Test
-    void backupIsWatchedSlowly() {
+    void backupIsWatchedFastByItsPrimaryAndSlowlyByTheOtherBackup() {
         backup.pauseFor(ofMillis(1400));
+        cluster.runUntil(ofMillis(450), () -> !primary.manager.isReachable(backup.name));
         cluster.runFor(ofSeconds(5));
-        assertThat(primary.unreachableVerdictCount + otherBackup.unreachableVerdictCount)
-                .isZero();
+        assertThat(otherBackup.unreachableVerdictCount).isZero();
         backup.pauseFor(ofSeconds(5));
-        cluster.runUntil(ofMillis(2600), () -> !primary.manager.isReachable(backup.name));
+        cluster.runUntil(ofMillis(2600), () -> !otherBackup.manager.isReachable(backup.name));
     }
 
     @Test
@@ -79,11 +79,18 @@ class FailureDetectorTest {
     }
 
     @Test
-    void oneWayCutIsSeenOnlyByTheReceiver() {
+    void oneWayCutIsSeenAtBothEndsAndByNoOtherNode() {
         cluster.cutLinks = (from, to) -> from == backup && to == primary;
-        cluster.runFor(ofSeconds(8));
+        cluster.runFor(ofMillis(450));
         assertThat(primary.manager.isReachable(backup.name)).isFalse();
-        assertThat(backup.unreachableVerdictCount).isZero();
+        assertThat(backup.manager.isReachable(primary.name)).isFalse();
+        cluster.runFor(ofSeconds(8));
+        assertThat(otherBackup.unreachableVerdictCount).isZero();
+
+        cluster.heal();
+        cluster.runUntil(
+                ofMillis(400),
+                () -> primary.manager.isReachable(backup.name) && backup.manager.isReachable(primary.name));
     }
 
     @Test

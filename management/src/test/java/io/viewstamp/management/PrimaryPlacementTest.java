@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class PrimaryPlacementTest {
     private static final double HOTTEST_GROUP_RATE = 23_000;
+    private static final Duration PROBATION = ofMinutes(2);
 
     enum Impairment {
         LOADING,
@@ -48,6 +49,10 @@ class PrimaryPlacementTest {
                 .allSatisfy(observer -> assertThat(observer.impairedNodes).containsExactly(node.name));
 
         impairment.setActive(node, false);
+        if (impairment != Impairment.LOADING) {
+            cluster.runFor(PROBATION);
+            assertThat(listLedGroups(cluster, node)).isEmpty();
+        }
         cluster.runUntil(ofSeconds(10), () -> listLedGroups(cluster, node).size() >= 4);
         assertThat(cluster.getRunningNodes()).allMatch(observer -> observer.impairedNodes.isEmpty());
     }
@@ -81,6 +86,7 @@ class PrimaryPlacementTest {
         cluster.runFor(ofSeconds(60));
         assertThat(listLedGroups(cluster, node)).hasSize(3);
         Impairment.LATE_LOOPS.setActive(node, false);
+        cluster.runFor(PROBATION);
         cluster.runUntilStable(ofMinutes(2));
         assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
     }
@@ -89,6 +95,7 @@ class PrimaryPlacementTest {
     @EnumSource
     void handoverUsesAnImpairedMemberOnlyIfThereIsNoOther(Impairment impairment) {
         TestCluster cluster = TestCluster.create(4, 3, 15);
+        cluster.runFor(ofSeconds(12));
         impairment.setActive(cluster.getNode(1), true);
         cluster.runFor(ofSeconds(3));
         handOverPrimaries(cluster, cluster.getNode(0));

@@ -2,6 +2,7 @@ package io.viewstamp.management;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.ToLongBiFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,9 @@ final class TestCluster {
 
     /** True for a directed link that drops all messages. */
     BiPredicate<TestNode, TestNode> cutLinks = (_, _) -> false;
+
+    /** The extra delay of the replication connection of a directed link, in nanoseconds. */
+    ToLongBiFunction<TestNode, TestNode> linkDelays = (_, _) -> 0;
 
     /** Starts below zero, as {@link System#nanoTime} may. */
     long nowNanos = -Duration.ofSeconds(15).toNanos();

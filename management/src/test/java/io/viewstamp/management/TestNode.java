@@ -25,6 +25,7 @@ final class TestNode implements ManagerHost {
     final Map<Long, LocalReplica> replicas = new TreeMap<>();
     final Map<Long, LocalReplica> collectedReports = new TreeMap<>();
     final Set<String> contactedAddresses = new HashSet<>();
+    final Set<String> everSickNodes = new HashSet<>();
     String address;
     long diskId;
     String successorAddress = "";
@@ -36,6 +37,8 @@ final class TestNode implements ManagerHost {
     long loopStallNanos;
     long loopDelayNanos;
     boolean loading;
+    boolean saturated;
+    long eventsPerSecond;
     int featureLevel = CURRENT_LEVEL;
     int clusterFeatureLevel;
     Set<String> impairedNodes = Set.of();
@@ -183,17 +186,42 @@ final class TestNode implements ManagerHost {
         unreachableVerdictCount += reachable ? 0 : 1;
     }
 
+    /** The disk completes a sync per second, unless it is stalled for longer. */
     @Override
-    public long getLoopDelayNanos() {
-        return loopDelayNanos;
+    public int getSyncCount() {
+        return syncStallNanos < 1_000_000_000 ? (int) (cluster.nowNanos / 1_000_000_000) : 0;
+    }
+
+    @Override
+    public long getLastSyncNanos() {
+        return syncStallNanos;
+    }
+
+    @Override
+    public void sendLinkProbe(String node, int connectionIndex, long sentNanos) {
+        TestNode receiver = cluster.nodes.get(node);
+        sendProbeMessage(
+                receiver,
+                () -> receiver.sendProbeMessage(
+                        this, () -> manager.onLinkProbeResponse(node, new ProbeResponse(sentNanos, saturated || receiver.saturated, receiver.eventsPerSecond))));
+    }
+
+    private void sendProbeMessage(TestNode receiver, Runnable onReceived) {
+        if (receiver.running && !cluster.cutLinks.test(this, receiver)) {
+            // The mean is loopDelayNanos. A constant delay from the start of a process would look like distance.
+            long waitNanos = receiver.loopDelayNanos == 0 ? 0 : cluster.random.nextLong(2 * receiver.loopDelayNanos);
+            long delayNanos = 200_000 + waitNanos + cluster.linkDelays.applyAsLong(this, receiver);
+            receiver.scheduleInRun(delayNanos, receiver.unreadMessages, onReceived);
+        }
     }
 
     @Override
     public void onSlowDiskNodesChanged(Set<String> nodes) {}
 
     @Override
-    public void onImpairedNodesChanged(Set<String> nodes) {
-        impairedNodes = nodes;
+    public void onHealthChanged(ClusterHealth health) {
+        impairedNodes = health.impairedNodes();
+        everSickNodes.addAll(health.sickNodes().keySet());
     }
 
     @Override

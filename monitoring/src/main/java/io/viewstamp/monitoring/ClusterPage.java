@@ -94,7 +94,7 @@ final class ClusterPage {
                 zone.isEmpty() ? "No zone" : "Zone " + zone);
         for (NodeStatus node : nodes) {
             String severity = switch (node.getState()) {
-                case "alive" -> "";
+                case "alive" -> node.getSickReason().isEmpty() ? "" : "warning";
                 case "dead" -> "bad";
                 case "removed" -> "note";
                 default -> "warning";
@@ -107,7 +107,7 @@ final class ClusterPage {
             }
             html.append(
                     "</span><td>{}<td><span class='name'>{}</span><td class='number'>{}<td class='number'>{}",
-                    node.getState(),
+                    node.getState() + (node.getSickReason().isEmpty() ? "" : ", sick"),
                     node.getAddress(),
                     node.getReplicaCount(),
                     node.getPrimaryCount());

@@ -44,6 +44,7 @@ record Problem(boolean outage, String title, String explanation, List<String> co
         for (NodeStatus node : status.getNodesList()) {
             if (!absentNodes.contains(node.getName())) {
                 addNodeProblems(problems, node, servingGroups);
+                addHealthProblems(problems, node);
             }
         }
         addBudgetProblems(problems, status.getNodesList());
@@ -184,6 +185,24 @@ record Problem(boolean outage, String title, String explanation, List<String> co
                 }
             }
         }
+    }
+
+    private static void addHealthProblems(List<Problem> problems, NodeStatus node) {
+        if (!node.getSickReason().isEmpty()) {
+            problems.add(new Problem(
+                    false,
+                    "Node " + node.getName() + " is sick: " + node.getSickReason(),
+                    "Check its CPU, its disk and its network. Its primaries move at once, and its replicas after the"
+                            + " replacement timeout, if there are other nodes."));
+        }
+        node.getFaultyLinksList().stream()
+                .filter(link -> node.getName().compareTo(link.getPeer()) < 0)
+                .forEach(link -> problems.add(new Problem(
+                        false,
+                        "The link between " + node.getName() + " and " + link.getPeer() + " is faulty: "
+                                + link.getReason(),
+                        "Check the network. After the replacement timeout, groups with both nodes replace one of"
+                                + " them, if there are other nodes.")));
     }
 
     static boolean isNormal(MemberStatus member) {

@@ -35,6 +35,9 @@ class NodeReadinessTest {
                 notServingCount,
                 0,
                 0,
+                false,
+                0,
+                0,
                 List.of(),
                 Map.of());
 

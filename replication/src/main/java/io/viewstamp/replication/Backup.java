@@ -163,7 +163,7 @@ final class Backup implements Role {
     }
 
     private boolean isSuspecting() {
-        return pingTimedOut || !context.health.isEligible(primary);
+        return pingTimedOut || !context.health.isEligible(primary) || context.host.shouldReplacePrimary(primary);
     }
 
     @Override

@@ -24,6 +24,11 @@ public interface ReplicaHost {
     /** Returns true if {@code node}, which may be this one, is loading or slow. It is a hint for choosing a primary. */
     boolean isImpaired(String node);
 
+    /** Returns true if {@code primary} responds but is sick, and another member would serve better. */
+    default boolean shouldReplacePrimary(String primary) {
+        return false;
+    }
+
     /** Returns true if the syncs of {@code node} take seconds, but complete. */
     default boolean hasSlowDisk(String node) {
         return false;

@@ -336,6 +336,11 @@ public final class NodeInstance {
         }
 
         @Override
+        public void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond) {
+            getControlPlane().onLinkProbeResponse(node, sentNanos, saturated, eventsPerSecond);
+        }
+
+        @Override
         public void onReplicationMessage(Loop loop, String node, long groupId, Envelope envelope) throws IOException {
             ReplicaLoop owner = getOwner(groupId);
             if (owner.getLoop().equals(loop)) {

@@ -194,6 +194,11 @@ public final class Storage implements Closeable {
         return log.getSyncAgeNanos();
     }
 
+    /** Returns the duration of the latest completed WAL sync. */
+    public long getLastSyncNanos() {
+        return log.getLastSyncNanos();
+    }
+
     /** Returns the number of completed WAL syncs, which may wrap around. */
     public int getSyncCount() {
         return log.getSyncCount();

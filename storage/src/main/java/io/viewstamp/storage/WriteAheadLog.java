@@ -33,6 +33,7 @@ final class WriteAheadLog implements Closeable {
     private volatile boolean scheduled;
 
     private volatile long syncStartNanos;
+    private volatile long lastSyncNanos;
     private final AtomicInteger syncCount = new AtomicInteger();
 
     // WAL executor only.
@@ -136,6 +137,10 @@ final class WriteAheadLog implements Closeable {
         return scheduled ? Math.max(0, environment.nanoClock().getAsLong() - syncStartNanos) : 0;
     }
 
+    long getLastSyncNanos() {
+        return lastSyncNanos;
+    }
+
     int getSyncCount() {
         return syncCount.get();
     }
@@ -206,7 +211,8 @@ final class WriteAheadLog implements Closeable {
             listener.onDurable(durableWriteSequence);
         }
         long nowNanos = environment.nanoClock().getAsLong();
-        listener.onSynced(nowNanos - syncStartNanos);
+        lastSyncNanos = nowNanos - syncStartNanos;
+        listener.onSynced(lastSyncNanos);
         syncStartNanos = nowNanos;
         syncCount.incrementAndGet();
     }

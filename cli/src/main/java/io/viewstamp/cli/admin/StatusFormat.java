@@ -38,7 +38,7 @@ final class StatusFormat {
                     node.getName(),
                     node.getAddress(),
                     node.getZone(),
-                    node.getState(),
+                    node.getState() + (node.getSickReason().isEmpty() ? "" : "(sick)"),
                     node.getReplicaCount(),
                     node.getPrimaryCount(),
                     formatUsage(node, "memory_bytes"),
@@ -46,6 +46,7 @@ final class StatusFormat {
                     formatUsage(node, "connections"));
         }
         sections.add(nodes.toString());
+        status.getNodesList().forEach(node -> sections.addAll(describeFaults(node)));
 
         List<NamespaceStatus> groups = new ArrayList<>(status.getNamespacesList());
         if (status.hasCatalog()) {
@@ -73,6 +74,19 @@ final class StatusFormat {
         }
         describeUpgrade(status.getNodesList(), groups).ifPresent(sections::add);
         return String.join("\n\n", sections);
+    }
+
+    /** Both ends report a link, and the one with the lower name lists it. */
+    private static List<String> describeFaults(NodeStatus node) {
+        List<String> faults = new ArrayList<>();
+        if (!node.getSickReason().isEmpty()) {
+            faults.add("Node " + node.getName() + " is sick: " + node.getSickReason());
+        }
+        node.getFaultyLinksList().stream()
+                .filter(link -> node.getName().compareTo(link.getPeer()) < 0)
+                .forEach(link -> faults.add("The link between " + node.getName() + " and " + link.getPeer()
+                        + " is faulty: " + link.getReason()));
+        return faults.stream().map(Text::escapeControls).toList();
     }
 
     private static String formatLockWait(NamespaceStatus group) {
@@ -158,10 +172,13 @@ final class StatusFormat {
                     .put("zone", node.getZone())
                     .put("feature_level", node.getFeatureLevel())
                     .put("state", node.getState())
+                    .put("sick_reason", node.getSickReason().isEmpty() ? null : node.getSickReason())
                     .put("replica_count", node.getReplicaCount())
                     .put("primary_count", node.getPrimaryCount())
                     .putArray("stale_group_ids");
             node.getStaleGroupIdsList().forEach(groupId -> staleGroupIds.add(Long.toUnsignedString(groupId)));
+            ObjectNode faultyLinks = object.putObject("faulty_links");
+            node.getFaultyLinksList().forEach(link -> faultyLinks.put(link.getPeer(), link.getReason()));
             ObjectNode resources = object.putObject("resources");
             for (ResourceUsage usage : node.getResourcesList()) {
                 resources

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.viewstamp.management.Watch;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.transport.Messenger;
@@ -22,16 +23,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Heartbeats by subscription. A node asks the nodes of its primaries for fast heartbeats, and its other peers for slow
- * ones. Each heartbeat promises when the next one follows, and the receiver's deadline derives from that promise, so
+ * Heartbeats by subscription. The nodes of a primary and of its backups ask each other for fast heartbeats, and their other
+ * peers for slow ones. Each heartbeat promises when the next one follows, and the receiver's deadline derives from that promise, so
  * the two sides need not agree on who is primary.
  *
  * <p>Heartbeats decide for idle groups. A primary's node whose traffic stops gets a {@link TrafficProbe}.
+ *
+ * <p>A link that works in one direction only fails at both ends, because heartbeats say whether their receiver's are overdue.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final long SYNC_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    private static final long NOTABLE_SYNC_NANOS = MILLISECONDS.toNanos(50);
     private static final long DELAY_HALF_LIFE_NANOS = SECONDS.toNanos(30);
 
     /** A longer delay was an outage. Learning from it would slow the detection of the next outage. */
@@ -42,7 +46,8 @@ public final class FailureDetector {
     private static final int MIN_STALL_POLLS = 2;
     private static final int STALL_TO_DELAY_RATIO = 3;
     private static final int SLOW_INTERVAL_TICKS = 10;
-    private static final int FAILED_INTERVAL_TICKS = 3;
+    private static final int URGENT_INTERVAL_TICKS = 3;
+    private static final int PAUSE_GRACE_TICKS = 10;
 
     /** The silence after which a slow watch fails and a subscription lapses; it covers setting up a connection. */
     private static final int SLOW_TIMEOUT_TICKS = 30;
@@ -55,11 +60,13 @@ public final class FailureDetector {
         boolean loopStalled;
         boolean respondsToProbes;
         boolean watched;
-        boolean watchedFast;
+        Watch urgency = Watch.SLOW;
         boolean failed;
         long deadlineNanos;
         boolean stalled;
-        long stallStartNanos;
+
+        /** True from a missed deadline until the next heartbeat. It never follows from the peer's verdict on this node. */
+        boolean overdue;
 
         /** The interval that the last heartbeat promised, or 0. */
         long promisedNanos;
@@ -96,6 +103,7 @@ public final class FailureDetector {
     private long tickCount;
     private long nextTickNanos;
     private long nextPollNanos;
+    private long pauseEndNanos;
 
     /** Calls {@code onVerdictChanged} when {@link #isFailed} or {@link #isWatched} changes for a node. */
     public FailureDetector(
@@ -117,6 +125,7 @@ public final class FailureDetector {
     public void start() {
         nextTickNanos = host.getNanoTime();
         nextPollNanos = nextTickNanos;
+        pauseEndNanos = nextTickNanos;
         runTimer(nextTickNanos);
     }
 
@@ -128,15 +137,6 @@ public final class FailureDetector {
     public boolean isFailed(String node) {
         Peer peer = peers.get(node);
         return peer != null && peer.failed;
-    }
-
-    /** Returns true if {@code node} has reported a stalled disk or event loop for {@code durationNanos}. */
-    public boolean isStalledFor(String node, long durationNanos) {
-        Peer peer = peers.get(node);
-        return peer != null
-                && peer.failed
-                && peer.stalled
-                && peer.lastHeartbeatNanos - peer.stallStartNanos >= durationNanos;
     }
 
     /** Returns true if the heartbeats of {@code node} arrive in time, and report a stalled disk or event loop. */
@@ -157,23 +157,23 @@ public final class FailureDetector {
     /**
      * Replaces the set of watched nodes.
      *
-     * @param watches true for a node that needs a fast verdict
      * @param initiallyFailed the verdict on a newly watched node until its first heartbeat
      */
-    public void setWatches(Map<String, Boolean> watches, Predicate<String> initiallyFailed) {
+    public void setWatches(Map<String, Watch> watches, Predicate<String> initiallyFailed) {
         long nowNanos = host.getNanoTime();
         for (Peer peer : peers.values()) {
             if (peer.watched && !watches.containsKey(peer.name)) {
                 peer.watched = false;
-                peer.watchedFast = false;
+                peer.urgency = Watch.SLOW;
                 peer.failed = false;
+                peer.overdue = false;
                 onVerdictChanged.accept(peer.name);
             }
         }
-        watches.forEach((node, fast) -> {
+        watches.forEach((node, urgency) -> {
             Peer peer = peers.computeIfAbsent(node, Peer::new);
-            boolean accelerated = fast && !peer.watchedFast;
-            peer.watchedFast = fast;
+            boolean accelerated = urgency != Watch.SLOW && peer.urgency == Watch.SLOW;
+            peer.urgency = urgency;
             if (!peer.watched) {
                 peer.watched = true;
                 peer.failed = initiallyFailed.test(node);
@@ -214,18 +214,24 @@ public final class FailureDetector {
         peer.requestedNanos = toNanos(heartbeat.getRequestedIntervalMillis());
         peer.deadlineNanos = nowNanos + computeTimeout(peer, peer.promisedNanos, nowNanos);
         boolean stalled = isStall(toNanos(heartbeat.getSyncStallMillis()), toNanos(heartbeat.getLoopStallMillis()));
-        if (stalled && !peer.stalled) {
-            peer.stallStartNanos = nowNanos;
-        }
         peer.stalled = stalled;
         peer.loopStalled = isStall(0, toNanos(heartbeat.getLoopStallMillis()));
         peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), heartbeat.getSyncCount(), nowNanos);
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
-        setFailed(peer, stalled, syncStalled ? "its disk is stalled" : "its event loop is stalled");
+        // A pause of this node explains the peer's verdict, which its next heartbeat withdraws.
+        boolean unheard = heartbeat.getReceiverOverdue() && nowNanos - pauseEndNanos > PAUSE_GRACE_TICKS * tickNanos && nowNanos - nextTickNanos < 2 * tickNanos;
+        if (stalled) {
+            setFailed(peer, true, syncStalled ? "its disk is stalled" : "its event loop is stalled");
+        } else {
+            setFailed(peer, unheard, "it receives no heartbeats from this node");
+        }
+        boolean wasOverdue = peer.overdue;
+        peer.overdue = false;
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE) {
             sendHeartbeat(peer, Heartbeat.Cause.PROBE_RESPONSE, heartbeat.getProbeNanos());
-        } else if (peer.requestedNanos > 0
-                && (previousRequestNanos == 0 || peer.requestedNanos < previousRequestNanos)) {
+        } else if (wasOverdue
+                || (peer.requestedNanos > 0
+                        && (previousRequestNanos == 0 || peer.requestedNanos < previousRequestNanos))) {
             sendHeartbeat(peer);
         }
     }
@@ -265,11 +271,13 @@ public final class FailureDetector {
         }
         long nextDueNanos = runProbes(nowNanos);
         for (Peer peer : List.copyOf(peers.values())) {
-            if (!peer.watched || peer.failed) {
+            if (!peer.watched || peer.overdue) {
                 continue;
             }
             if (nowNanos - peer.deadlineNanos >= 0) {
+                peer.overdue = true;
                 setFailed(peer, true, "its heartbeat timed out");
+                sendHeartbeat(peer);
             } else if (peer.deadlineNanos - nextDueNanos < 0) {
                 nextDueNanos = peer.deadlineNanos;
             }
@@ -304,7 +312,7 @@ public final class FailureDetector {
         }
         long delayNanos = nextTickNanos - nowNanos;
         for (Peer peer : List.copyOf(peers.values())) {
-            if (!peer.watchedFast || peer.failed || !peer.respondsToProbes) {
+            if (peer.urgency != Watch.PRIMARY || peer.failed || !peer.respondsToProbes) {
                 peer.probe.cancel(nowNanos);
                 continue;
             }
@@ -343,7 +351,7 @@ public final class FailureDetector {
     /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */
     private long computeTypicalDelay(@Nullable Peer excluded, long nowNanos) {
         long[] peaksNanos = peers.values().stream()
-                .filter(peer -> !peer.equals(excluded) && peer.watchedFast)
+                .filter(peer -> !peer.equals(excluded) && peer.urgency == Watch.PRIMARY)
                 .mapToLong(peer -> peer.delay.getPeakNanos(nowNanos))
                 .sorted()
                 .toArray();
@@ -363,11 +371,12 @@ public final class FailureDetector {
         if (delayNanos < tickNanos / 10) {
             return;
         }
+        boolean paused = delayNanos > 2 * tickNanos;
+        pauseEndNanos = paused ? nowNanos : pauseEndNanos;
         for (Peer peer : peers.values()) {
             peer.probe.extendDeadline(delayNanos);
             long fullTimeoutNanos = computeTimeout(peer, peer.promisedNanos, nowNanos);
             long extendedNanos = peer.deadlineNanos + delayNanos - nowNanos;
-            boolean paused = delayNanos > 2 * tickNanos;
             peer.deadlineNanos = nowNanos + (paused ? fullTimeoutNanos : Math.min(extendedNanos, fullTimeoutNanos));
         }
     }
@@ -396,17 +405,20 @@ public final class FailureDetector {
         if (requestedNanos > 0) {
             intervalTicks = Math.clamp(requestedNanos / tickNanos, 1, SLOW_INTERVAL_TICKS);
         }
-        // A failed peer is contacted more often than promised, so that its return is noticed soon.
-        peer.nextSendTick = tickCount + (peer.failed ? Math.min(intervalTicks, FAILED_INTERVAL_TICKS) : intervalTicks);
-        long ownRequestTicks = peer.watchedFast ? 1 : SLOW_INTERVAL_TICKS;
+        // Heartbeats come more often than promised while the peer's return or a slow disk has to be noticed soon.
+        boolean urgent = peer.failed || host.getLastSyncNanos() > NOTABLE_SYNC_NANOS;
+        peer.nextSendTick = tickCount + (urgent ? Math.min(intervalTicks, URGENT_INTERVAL_TICKS) : intervalTicks);
+        long ownRequestTicks = peer.urgency == Watch.SLOW ? SLOW_INTERVAL_TICKS : 1;
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setCause(cause)
                 .setProbeNanos(probeNanos)
+                .setReceiverOverdue(peer.overdue && peer.promisedNanos > 0)
                 .setTypicalDelayMillis(toMillis(typicalDelayNanos))
                 .setIntervalMillis(toMillis(intervalTicks * tickNanos))
                 .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
                 .setSyncStallMillis(toMillis(host.getSyncStallNanos()))
                 .setSyncCount(host.getSyncCount())
+                .setLastSyncMillis(toMillis(host.getLastSyncNanos()))
                 .setCapacityReport(host.getCapacityReport())
                 .setCondition(conditions.getOwnCondition())
                 .setLoopStallMillis(toMillis(host.getLoopStallNanos()));

@@ -5,18 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.wire.NodeCondition;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 
-/**
- * Measures this node's delays, and keeps those that its peers report in their heartbeats. A node is <em>impaired</em> if
- * it is reachable but would be a slow primary: a replica is loading or recovering, it cannot free its logs, or its loops
- * or syncs are slow.
- */
+/** Keeps what this node and its peers report about themselves in their heartbeats: whether they load or warm up. */
 public final class NodeConditions {
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(30);
@@ -24,24 +18,13 @@ public final class NodeConditions {
     /** About the time that the JVM needs to compile the hot methods on a busy machine. */
     private static final long WARM_UP_NANOS = SECONDS.toNanos(60);
 
-    /** A delay is slow if it exceeds this multiple of the reference by the margin. */
-    private static final long SLOW_DELAY_RATIO = 2;
-
-    private static final long SLOW_DELAY_MARGIN_MILLIS = 20;
-
-    /** Loops that are later than this are saturated, whatever the delays of other nodes. */
-    private static final long MAX_LOOP_DELAY_MILLIS = 200;
-
     private record Report(NodeCondition condition, long receivedNanos) {}
 
     private final String ownName;
     private final ManagerHost host;
     private final BooleanSupplier hasLoadingReplica;
     private final long startNanos;
-    private final DelayWindow loopDelays = new DelayWindow();
-    private final DelayWindow syncDelays = new DelayWindow();
     private final Map<String, Report> reports = new TreeMap<>();
-    private Set<String> impairedNodes = Set.of();
 
     public NodeConditions(String ownName, ManagerHost host, BooleanSupplier hasLoadingReplica) {
         this.ownName = ownName;
@@ -51,12 +34,14 @@ public final class NodeConditions {
     }
 
     public void start() {
-        takeSample(host.getNanoTime());
+        takeSample();
     }
 
-    /** Returns true if {@code node} is impaired, compared with the median node or with this one. */
-    public boolean isImpaired(String node) {
-        return impairedNodes.contains(node) || isImpairedAgainst(getCondition(node), getOwnCondition());
+    /** Returns the nodes that have a loading or recovering replica, or cannot free their logs. */
+    public List<String> listLoadingNodes() {
+        return reports.keySet().stream()
+                .filter(node -> getCondition(node).getLoading())
+                .toList();
     }
 
     public boolean isWarmingUp(String node) {
@@ -81,59 +66,15 @@ public final class NodeConditions {
         return report == null ? NodeCondition.getDefaultInstance() : report.condition();
     }
 
-    private void takeSample(long dueNanos) {
+    private void takeSample() {
         long nowNanos = host.getNanoTime();
-        long timerDelayNanos = Math.clamp(nowNanos - dueNanos, 0, DelayWindow.SAMPLE_COUNT * SAMPLE_INTERVAL_NANOS);
-        // A pause of the process also counts for each sample that it has prevented.
-        for (long delayNanos = timerDelayNanos; delayNanos >= 0; delayNanos -= SAMPLE_INTERVAL_NANOS) {
-            loopDelays.addSample(Math.max(delayNanos, host.getLoopDelayNanos()));
-            syncDelays.addSample(host.getSyncStallNanos());
-        }
         putReport(
                 ownName,
                 NodeCondition.newBuilder()
                         .setLoading(hasLoadingReplica.getAsBoolean() || host.cannotFreeLog())
                         .setWarmingUp(nowNanos - startNanos < WARM_UP_NANOS)
-                        .setLoopDelayMillis(loopDelays.computePercentileMillis())
-                        .setSyncDelayMillis(syncDelays.computePercentileMillis())
                         .build());
         reports.values().removeIf(report -> nowNanos - report.receivedNanos() > REPORT_LIFETIME_NANOS);
-        updateImpairedNodes();
-        host.schedule(SAMPLE_INTERVAL_NANOS, () -> takeSample(nowNanos + SAMPLE_INTERVAL_NANOS));
-    }
-
-    /** The reference is the median, so that the members of a group, the slow one included, reach the same verdict. */
-    private void updateImpairedNodes() {
-        NodeCondition median = NodeCondition.newBuilder()
-                .setLoopDelayMillis(computeMedian(NodeCondition::getLoopDelayMillis))
-                .setSyncDelayMillis(computeMedian(NodeCondition::getSyncDelayMillis))
-                .build();
-        Set<String> nodes = reports.keySet().stream()
-                .filter(node -> isImpairedAgainst(getCondition(node), median))
-                .collect(Collectors.toUnmodifiableSet());
-        if (!nodes.equals(impairedNodes)) {
-            impairedNodes = nodes;
-            host.onImpairedNodesChanged(nodes);
-        }
-    }
-
-    private int computeMedian(ToIntFunction<NodeCondition> metric) {
-        int[] values = reports.values().stream()
-                .map(Report::condition)
-                .mapToInt(metric)
-                .sorted()
-                .toArray();
-        return values[(values.length - 1) / 2];
-    }
-
-    private static boolean isImpairedAgainst(NodeCondition condition, NodeCondition reference) {
-        return condition.getLoading()
-                || condition.getLoopDelayMillis() > MAX_LOOP_DELAY_MILLIS
-                || isSlow(condition.getLoopDelayMillis(), reference.getLoopDelayMillis())
-                || isSlow(condition.getSyncDelayMillis(), reference.getSyncDelayMillis());
-    }
-
-    private static boolean isSlow(int delayMillis, int referenceMillis) {
-        return delayMillis > SLOW_DELAY_RATIO * referenceMillis + SLOW_DELAY_MARGIN_MILLIS;
+        host.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
     }
 }

@@ -1,5 +1,7 @@
 package io.viewstamp.management.gossip;
 
+import io.viewstamp.management.wire.HealthReport;
+import io.viewstamp.management.wire.Complaint;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
@@ -63,6 +65,7 @@ public final class Membership {
                 .addAllServiceAddresses(settings.serviceAddresses())
                 .setProcessId(host.getRandom().nextLong() | 1)
                 .setIncarnation(host.getWallClockMicros())
+                .setHealth(HealthReport.getDefaultInstance())
                 .build();
     }
 
@@ -87,6 +90,19 @@ public final class Membership {
                     .build();
             store.publishEntry(Entry.newBuilder().setMember(ownEntry));
         }
+    }
+
+    /** Gossips this node's complaints about its peers. Returns false if they are unchanged. */
+    public boolean publishComplaints(List<Complaint> complaints) {
+        if (complaints.equals(ownEntry.getHealth().getComplaintsList())) {
+            return false;
+        }
+        ownEntry = ownEntry.toBuilder()
+                .setHealth(HealthReport.newBuilder().addAllComplaints(complaints))
+                .setIncarnation(ownEntry.getIncarnation() + 1)
+                .build();
+        store.publishEntry(Entry.newBuilder().setMember(ownEntry));
+        return true;
     }
 
     /** A node that publishes no capacity counts as unlimited. */

@@ -1,5 +1,9 @@
 package io.viewstamp.management.node;
 
+import io.viewstamp.management.ProbeResponse;
+import io.viewstamp.management.Watch;
+import io.viewstamp.management.health.HealthModel;
+import io.viewstamp.management.ClusterHealth;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.LocalReplica;
@@ -61,6 +65,7 @@ public final class GossipManager implements Manager {
     private final Disseminator disseminator;
     private final FailureDetector detector;
     private final NodeConditions conditions;
+    private final HealthModel health;
     private final ClusterView cluster;
     private final MemberSelector selector;
     private final PermitIssuer permitIssuer;
@@ -90,7 +95,8 @@ public final class GossipManager implements Manager {
         supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory, intents);
         conditions = new NodeConditions(settings.name(), host, supervisor::isAnyLoading);
         detector = new FailureDetector(settings, host, messenger, conditions, this::onVerdictChanged);
-        cluster = new ClusterView(settings, membership, directory, intents, detector, conditions);
+        health = new HealthModel(settings, host, membership, directory, intents, detector, conditions);
+        cluster = new ClusterView(settings, membership, directory, intents, detector, conditions, health);
         selector = new MemberSelector(host, cluster);
         permitIssuer = new PermitIssuer(host, messenger, controller, cluster);
         coordinator = new MoveCoordinator(host, messenger, controller, cluster, selector);
@@ -112,6 +118,7 @@ public final class GossipManager implements Manager {
         prober.start();
         conditions.start();
         detector.start();
+        health.start(coordinator::onStateChanged);
         updateWatches();
         placementLoop.runSoon();
     }
@@ -127,7 +134,10 @@ public final class GossipManager implements Manager {
                     .formatted(sender, envelope.getClusterId(), getClusterId()));
         }
         switch (envelope.getBodyCase()) {
-            case HEARTBEAT -> detector.onHeartbeat(sender, envelope.getHeartbeat());
+            case HEARTBEAT -> {
+                detector.onHeartbeat(sender, envelope.getHeartbeat());
+                health.onHeartbeat(sender, envelope.getHeartbeat());
+            }
             case PING -> prober.onPing(sender, envelope.getPing());
             case ACK -> {
                 prober.onAck(sender, envelope.getAck());
@@ -168,6 +178,11 @@ public final class GossipManager implements Manager {
     @Override
     public void onPeerRefused(String node) {
         detector.onPeerRefused(node);
+    }
+
+    @Override
+    public void onLinkProbeResponse(String node, ProbeResponse response) {
+        health.onProbeResponse(node, response);
     }
 
     @Override
@@ -253,6 +268,11 @@ public final class GossipManager implements Manager {
     @Override
     public boolean isRunning(String node) {
         return cluster.isReachable(node) || detector.isReportingStall(node);
+    }
+
+    @Override
+    public ClusterHealth getHealth() {
+        return health.getHealth();
     }
 
     @Override
@@ -565,7 +585,9 @@ public final class GossipManager implements Manager {
     }
 
     private void updateWatches() {
-        detector.setWatches(supervisor.computeWatches(), unreachableNodes::contains);
+        Map<String, Watch> watches = new TreeMap<>(supervisor.computeWatches());
+        health.listComplaintSubjects().forEach(node -> watches.putIfAbsent(node, Watch.SLOW));
+        detector.setWatches(watches, unreachableNodes::contains);
     }
 
     private void sendDescriptor(String node, long groupId) {

@@ -1,5 +1,6 @@
 package io.viewstamp.management.node;
 
+import io.viewstamp.management.Watch;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.LocalReplica;
 import io.viewstamp.management.LocalReplica.Phase;
@@ -201,7 +202,7 @@ final class ReplicaSupervisor {
     }
 
     /** See {@link WatchCounts#computeWatches}. */
-    Map<String, Boolean> computeWatches() {
+    Map<String, Watch> computeWatches() {
         return watches.computeWatches();
     }
 }

@@ -1,5 +1,7 @@
 package io.viewstamp.management.node;
 
+import java.util.EnumMap;
+import io.viewstamp.management.Watch;
 import io.viewstamp.management.LocalReplica;
 import io.viewstamp.management.LocalReplica.Phase;
 import java.util.Map;
@@ -8,8 +10,7 @@ import java.util.TreeMap;
 /** Counts, for each other node, the local replicas that depend on it. */
 final class WatchCounts {
     private final String ownName;
-    private final Map<String, Integer> replicaCountsByNode = new TreeMap<>();
-    private final Map<String, Integer> primaryCountsByNode = new TreeMap<>();
+    private final Map<Watch, Map<String, Integer>> countsByWatch = new EnumMap<>(Watch.class);
 
     WatchCounts(String ownName) {
         this.ownName = ownName;
@@ -21,22 +22,19 @@ final class WatchCounts {
             return;
         }
         if (replica.phase() == Phase.CHANGING) {
-            replica.previousMembers().forEach(node -> addCount(replicaCountsByNode, node, increment));
+            replica.previousMembers().forEach(node -> addCount(Watch.SLOW, node, increment));
         }
-        replica.members().forEach(node -> addCount(replicaCountsByNode, node, increment));
-        if (replica.members().contains(ownName) && replica.members().contains(replica.primary())) {
-            addCount(primaryCountsByNode, replica.primary(), increment);
-        }
+        replica.members().forEach(node -> addCount(replica.getWatch(ownName, node), node, increment));
     }
 
-    private static void addCount(Map<String, Integer> counts, String node, int increment) {
-        counts.merge(node, increment, (count, _) -> count + increment == 0 ? null : count + increment);
+    private void addCount(Watch watch, String node, int increment) {
+        countsByWatch.computeIfAbsent(watch, _ -> new TreeMap<>()).merge(node, increment, (count, _) -> count + increment == 0 ? null : count + increment);
     }
 
-    /** Returns the nodes that the local replicas depend on, with true for those that host one of their primaries. */
-    Map<String, Boolean> computeWatches() {
-        Map<String, Boolean> watches = new TreeMap<>();
-        replicaCountsByNode.keySet().forEach(node -> watches.put(node, primaryCountsByNode.containsKey(node)));
+    /** Returns the nodes that the local replicas depend on, each with its most urgent watch. */
+    Map<String, Watch> computeWatches() {
+        Map<String, Watch> watches = new TreeMap<>();
+        countsByWatch.forEach((watch, counts) -> counts.keySet().forEach(node -> watches.put(node, watch)));
         watches.remove(ownName);
         return watches;
     }

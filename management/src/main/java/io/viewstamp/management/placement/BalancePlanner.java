@@ -50,6 +50,7 @@ final class BalancePlanner {
                         group.getMembersExcept(source),
                         2 * group.getCopyBytes(),
                         group.getFeatureLevel());
+                ranked.removeIf(candidate -> !cluster.health().isTrusted(candidate.node(), group.getMembers()));
                 int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
                 for (Candidate candidate : backoffs.selectAvailable(ranked, 1)) {
                     long gain = cluster.getNodeWeight(source)

@@ -1,5 +1,6 @@
 package io.viewstamp.management.placement;
 
+import io.viewstamp.management.health.HealthModel;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
@@ -19,7 +20,8 @@ public record ClusterView(
         GroupDirectory directory,
         Intents intents,
         FailureDetector detector,
-        NodeConditions conditions) {
+        NodeConditions conditions,
+        HealthModel health) {
 
     /**
      * The weight of an empty replica, in bytes. A node's weight is the sum of its replicas' weights, so that one
@@ -67,7 +69,7 @@ public record ClusterView(
         long timeoutNanos = settings.replacementTimeout().toNanos();
         return intents.getNodeIntent(node) == NodeIntent.REMOVED
                 || membership.isDeadFor(node, timeoutNanos)
-                || detector.isStalledFor(node, timeoutNanos);
+                || health.needsReplacement(node);
     }
 
     NodeLoad getLoad(String node) {

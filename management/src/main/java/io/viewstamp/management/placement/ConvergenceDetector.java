@@ -66,6 +66,6 @@ final class ConvergenceDetector {
         return new NodeState(
                 cluster.getLoad(node).getPrimaryCount(),
                 cluster.getLoad(node).getRequestRate(),
-                cluster.conditions().isImpaired(node));
+                cluster.health().isImpaired(node));
     }
 }

@@ -1,5 +1,6 @@
 package io.viewstamp.management.placement;
 
+import java.util.function.Predicate;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.gossip.LoadTable;
 import io.viewstamp.management.wire.MemberEntry;
@@ -84,7 +85,7 @@ public final class MemberSelector {
         return addMembers(resized, replicaCount, replicaBytes, featureLevel);
     }
 
-    /** Returns the nodes outside {@code members} that could join {@code stayingMembers}, the best first. */
+    /** Returns the nodes outside {@code members} that could join {@code stayingMembers}, the best first. Sick ones are a last resort. */
     List<Candidate> rankCandidates(
             List<String> members, List<String> stayingMembers, long replicaBytes, int featureLevel) {
         expireReservations();
@@ -105,6 +106,10 @@ public final class MemberSelector {
                         countPrimaries(node),
                         host.getRandom().nextInt()));
             }
+        }
+        Predicate<Candidate> healthy = candidate -> cluster.health().isHealthy(candidate.node(), stayingMembers);
+        if (candidates.stream().anyMatch(healthy)) {
+            candidates.removeIf(healthy.negate());
         }
         candidates.sort(stayingMembers.isEmpty() ? PRIMARY_ORDER : BACKUP_ORDER);
         return candidates;

@@ -274,6 +274,7 @@ public final class MoveCoordinator {
     /** While a failed node may still return, any balance is temporary, and moves towards it would be reversed. */
     private boolean isBalancingAllowed() {
         return !cluster.intents().isBalancerPaused()
+                && !cluster.health().isOverloaded()
                 && cluster.membership().getNanosSinceArrival() >= BALANCE_DELAY_NANOS
                 && host.getNanoTime() - lastGroupSetChangeNanos >= BALANCE_DELAY_NANOS
                 && cluster.membership().getFailedNodes().stream()
@@ -292,7 +293,7 @@ public final class MoveCoordinator {
         boolean allEligible = groups.size() == idleGroups.size()
                 && groups.stream()
                         .flatMap(group -> group.getBackups().stream())
-                        .noneMatch(cluster.conditions()::isImpaired);
+                        .noneMatch(cluster.health()::isImpaired);
         if (countBalancingMoves(Action.RECONFIGURE) == 0) {
             startMove(balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));

@@ -95,7 +95,7 @@ public final class PermitIssuer {
                     case RELEASE_REPLICA -> isMember;
                     case ACCEPT_REPLICA -> available && !isMember;
                     case ACCEPT_PRIMARY ->
-                        available && isMember && !cluster.conditions().isImpaired(ownName);
+                        available && isMember && !cluster.health().isImpaired(ownName);
                     case PERMIT_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
                 };
     }

@@ -1,5 +1,7 @@
 package io.viewstamp.management.placement;
 
+import io.viewstamp.management.Member.State;
+import java.util.function.ToLongFunction;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.placement.MemberSelector.Candidate;
 import io.viewstamp.management.placement.Step.Claim;
@@ -16,7 +18,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the steps that do not depend on the balancer: explicit targets, replacement of failed members, and draining.
+ * Plans the steps that do not depend on the balancer: explicit targets, replacement of failed or sick members, and draining.
  * The primary never removes itself; it hands over its role, and its successor removes it.
  */
 final class RepairPlanner {
@@ -88,7 +90,7 @@ final class RepairPlanner {
      * groups with such a member, with target members, or with a backup that is not caught up.
      */
     boolean mayRequireStep(String member) {
-        return !cluster.isActive(member) || cluster.needsReplacement(member);
+        return !cluster.isActive(member) || cluster.needsReplacement(member) || cluster.health().hasLastingLinkFault(member);
     }
 
     @Nullable
@@ -107,6 +109,9 @@ final class RepairPlanner {
                 step = planSwap(group, Reason.REPAIR, backup);
             }
         }
+        if (step == null) {
+            step = planLinkRepair(group);
+        }
         for (String backup : group.getBackups()) {
             // Draining is not urgent, so it does not take a healthy member from a degraded group.
             if (step == null && !cluster.isActive(backup) && areOthersHealthy(group, backup)) {
@@ -116,6 +121,16 @@ final class RepairPlanner {
         return step;
     }
 
+    /** Replaces the backup with the most lasting link faults. Of two equal ones, it replaces one that is behind. */
+    private @Nullable Step planLinkRepair(LedGroup group) {
+        ToLongFunction<String> faultCounts = node -> cluster.health().countLastingLinkFaults(node, group.getMembers());
+        return group.getBackups().stream()
+                .filter(node -> faultCounts.applyAsLong(node) > 0)
+                .max(Comparator.comparingLong(faultCounts).thenComparing(node -> !group.isHealthy(node, cluster)))
+                .map(node -> planSwap(group, Reason.REPAIR, node))
+                .orElse(null);
+    }
+
     /** Plans a transfer to the best healthy one of {@code backups}, or returns null if there is none. */
     @Nullable
     Step planTransfer(LedGroup group, Reason reason, List<String> backups) {
@@ -123,7 +138,7 @@ final class RepairPlanner {
         return backups.stream()
                 .filter(node -> group.isHealthy(node, cluster))
                 .min(Comparator.comparing((String node) -> !cluster.isActive(node))
-                        .thenComparing(node -> cluster.conditions().isImpaired(node))
+                        .thenComparing(node -> cluster.health().isImpaired(node))
                         .thenComparing(node -> busy && cluster.conditions().isWarmingUp(node))
                         .thenComparing(node -> busy && !node.equals(group.getSuccessor()))
                         .thenComparingInt(primaryCounts))
@@ -177,6 +192,10 @@ final class RepairPlanner {
         }
         List<Candidate> ranked =
                 selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes(), group.getFeatureLevel());
+        // A member that still runs is as good as a sick replacement, which would be replaced in turn.
+        if (reason == Reason.REPAIR && cluster.isActive(removed) && cluster.membership().getState(removed) != State.DEAD) {
+            ranked.removeIf(candidate -> !cluster.health().isHealthy(candidate.node(), remaining));
+        }
         // Half of what each node will still receive, so that the last repairs can even out the loads.
         int slackLevels = cluster.getLoad(removed).getReplicaCount()
                 / (2 * cluster.membership().getEntries().size());

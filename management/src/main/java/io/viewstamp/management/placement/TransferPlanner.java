@@ -49,7 +49,8 @@ final class TransferPlanner {
         List<Transfer> transfers = groups.stream()
                 .flatMap(group -> group.getBackups().stream()
                         .filter(node -> backoffs.isAvailable(node)
-                                && !cluster.conditions().isImpaired(node))
+                                && !cluster.health().isImpaired(node)
+                                && cluster.health().isTrusted(node, group.getMembers()))
                         .map(node -> new Transfer(
                                 group.descriptor(), cluster.directory().getRequestRate(group.getGroupId()), node)))
                 .toList();

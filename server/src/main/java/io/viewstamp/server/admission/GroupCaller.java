@@ -18,6 +18,12 @@ public final class GroupCaller implements Caller {
     /** A shorter delay changes nothing in the client. */
     private static final long MIN_REPORTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Covers the requests that a client has in flight when it receives the first redirect. */
+    private static final long REDIRECT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Below the time for which clients avoid a member that has redirected them. */
+    private static final long REDIRECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private final RequestSource source;
     private final CallerListener listener;
     private final Supplier<@Nullable Response> routeNotice;
@@ -30,6 +36,7 @@ public final class GroupCaller implements Caller {
     private long lastArrivalIteration = -1;
     private long lastDeliveryIteration = -1;
     private int arrivedWeight;
+    private long redirectStartNanos;
     private @Nullable Response sentRouteNotice;
 
     public GroupCaller(
@@ -45,6 +52,7 @@ public final class GroupCaller implements Caller {
         this.listener = listener;
         this.limit = limit;
         this.loop = loop;
+        this.redirectStartNanos = loop.getNanoTime() - REDIRECT_INTERVAL_NANOS;
     }
 
     public RequestSource getSource() {
@@ -53,6 +61,15 @@ public final class GroupCaller implements Caller {
 
     public CallerListener getListener() {
         return listener;
+    }
+
+    /** Returns true if a sick member may redirect this client now. One that persists reaches no other member, and is served. */
+    public boolean tryRedirect() {
+        long nowNanos = loop.getNanoTime();
+        if (nowNanos - redirectStartNanos >= REDIRECT_INTERVAL_NANOS) {
+            redirectStartNanos = nowNanos;
+        }
+        return nowNanos - redirectStartNanos < REDIRECT_PERIOD_NANOS;
     }
 
     /** Returns the weight that has arrived in this iteration, {@code weight} included. */

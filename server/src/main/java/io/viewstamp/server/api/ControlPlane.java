@@ -37,6 +37,9 @@ public interface ControlPlane {
     /** A connection attempt to {@code node} was refused. A lost control connection is retried at once. */
     void onPeerRefused(String node);
 
+    /** The result of {@link DataPlane#sendLinkProbe}. */
+    void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond);
+
     /** A local replica started, or its epoch, view, status or serving flag changed. */
     void onReplicaChanged(HostedReplica replica);
 

@@ -36,8 +36,11 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Publishes the failure detector's verdict to all replicas. A node is reachable until stated otherwise. */
     void setReachable(String node, boolean reachable);
 
-    /** Tells all replicas which nodes are loading or slow, so that a view change prefers other members. */
-    void setImpairedNodes(Set<String> nodes);
+    /** Publishes the health model's verdicts to all replicas. */
+    void setHealth(HealthVerdicts verdicts);
+
+    /** Probes the replication connection to {@code node} that {@code connectionIndex} selects. */
+    void sendLinkProbe(String node, int connectionIndex, long sentNanos);
 
     /** Tells all replicas which nodes have slow disks. Those count as reachable in a group that needs one of them. */
     void setSlowDiskNodes(Set<String> nodes);
@@ -51,8 +54,8 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Returns the longest time for which any other event loop of this node has not run. */
     long getLoopStallNanos();
 
-    /** Returns how late the timers of the slowest replica loop run at present. */
-    long getLoopDelayNanos();
+    /** Returns the duration of the latest completed WAL sync. */
+    long getLastSyncNanos();
 
     /** Returns true if a replica on {@code node} has sent anything since the previous call. */
     boolean pollReceived(String node);

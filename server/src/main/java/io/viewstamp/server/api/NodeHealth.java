@@ -8,11 +8,13 @@ import java.util.Map;
 /**
  * One node's own condition, and what it knows about the cluster.
  *
- * @param readinessProblems empty if every replica that this node should host is normal and caught up
+ * @param readinessProblems empty if this node is not sick, and every replica that it should host is normal and caught up
  * @param nodeStates the state of each known node, as in a cluster status
  * @param notServingGroupCount groups without a serving primary, of those that this node is a member of
  * @param degradedGroupCount groups of the whole cluster with an unreachable member
  * @param noMajorityGroupCount groups of the whole cluster without a reachable majority
+ * @param sickNodeCount nodes of the whole cluster that are sick
+ * @param faultyLinkCount slow or cut links of this node
  * @param requestRates requests per second of each namespace whose primary is on this node
  */
 public record NodeHealth(
@@ -22,6 +24,9 @@ public record NodeHealth(
         int notServingGroupCount,
         int degradedGroupCount,
         int noMajorityGroupCount,
+        boolean sick,
+        int sickNodeCount,
+        int faultyLinkCount,
         List<ResourceUsage> resources,
         Map<String, Long> requestRates) {
 

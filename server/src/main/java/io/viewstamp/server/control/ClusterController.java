@@ -1,5 +1,8 @@
 package io.viewstamp.server.control;
 
+import io.viewstamp.management.ProbeResponse;
+import io.viewstamp.management.ClusterHealth;
+import io.viewstamp.server.api.HealthVerdicts;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Manager;
@@ -106,6 +109,11 @@ public final class ClusterController implements ControlPlane {
     public void onPeerRefused(String node) {
         manager.onPeerRefused(node);
         rpc.failCalls(node);
+    }
+
+    @Override
+    public void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond) {
+        manager.onLinkProbeResponse(node, new ProbeResponse(sentNanos, saturated, eventsPerSecond));
     }
 
     @Override
@@ -234,8 +242,13 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
-        public long getLoopDelayNanos() {
-            return dataPlane.getLoopDelayNanos();
+        public long getLastSyncNanos() {
+            return dataPlane.getLastSyncNanos();
+        }
+
+        @Override
+        public void sendLinkProbe(String node, int connectionIndex, long sentNanos) {
+            dataPlane.sendLinkProbe(node, connectionIndex, sentNanos);
         }
 
         @Override
@@ -280,8 +293,10 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
-        public void onImpairedNodesChanged(Set<String> nodes) {
-            dataPlane.setImpairedNodes(nodes);
+        public void onHealthChanged(ClusterHealth health) {
+            Map<String, Set<String>> faultyLinks = new HashMap<>();
+            health.faultyLinks().forEach((node, reasons) -> faultyLinks.put(node, reasons.keySet()));
+            dataPlane.setHealth(new HealthVerdicts(health.sickNodes().keySet(), faultyLinks, health.impairedNodes()));
         }
 
         @Override

@@ -403,6 +403,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     void onReachabilityChanged() {
         callReplica(Replica::onReachabilityChanged);
         requests.resume();
+        requests.redirectStreamsIfSick();
     }
 
     @Override
@@ -725,6 +726,16 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     @Override
     public boolean isImpaired(String node) {
         return peers.isImpaired(node);
+    }
+
+    @Override
+    public boolean shouldReplacePrimary(String primary) {
+        return peers.shouldReplacePrimary(context.nodeName(), primary, getMembers());
+    }
+
+    @Override
+    public boolean shouldRedirectClients(String primary) {
+        return peers.shouldRedirectClients(context.nodeName(), primary, getMembers());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.Request;
@@ -166,15 +167,20 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void setImpairedNodes(Set<String> nodes) {
+    public void setHealth(HealthVerdicts verdicts) {
         for (ReplicaLoop replicaLoop : replicaLoops) {
-            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setImpairedNodes(nodes));
+            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setHealth(verdicts));
         }
     }
 
     @Override
-    public long getLoopDelayNanos() {
-        return replicaLoops.stream().mapToLong(ReplicaLoop::getDelayNanos).max().orElseThrow();
+    public void sendLinkProbe(String node, int connectionIndex, long sentNanos) {
+        transport.sendLinkProbe(node, connectionIndex, sentNanos);
+    }
+
+    @Override
+    public long getLastSyncNanos() {
+        return runtime.getLastSyncNanos(context.storage());
     }
 
     @Override

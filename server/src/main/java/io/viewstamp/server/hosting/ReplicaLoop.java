@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -375,8 +376,10 @@ public final class ReplicaLoop implements GroupOwner {
         groups.values().forEach(HostedGroup::onReachabilityChanged);
     }
 
-    void setImpairedNodes(Set<String> nodes) {
-        peers.setImpairedNodes(nodes);
+    void setHealth(HealthVerdicts verdicts) {
+        if (peers.setVerdicts(verdicts)) {
+            groups.values().forEach(HostedGroup::onReachabilityChanged);
+        }
     }
 
     void setReachable(String node, boolean reachable) {

@@ -8,6 +8,11 @@ import java.util.concurrent.TimeUnit;
 /** A Netty event loop. Tasks that arrive after its shutdown are discarded, as they are when a process ends. */
 record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
     @Override
+    public long getCpuNanos() {
+        return SchedulerStatistics.readForCurrentThread().runningNanos();
+    }
+
+    @Override
     public void execute(Runnable task) {
         try {
             executor.execute(task);

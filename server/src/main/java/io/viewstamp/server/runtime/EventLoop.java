@@ -7,6 +7,11 @@ public interface EventLoop extends Executor {
     /** Runs {@code task} on this loop after the delay. May be called from any thread. */
     void schedule(long delayNanos, Runnable task);
 
+    /** Returns the CPU time that this loop has used, or 0 if that is unknown. Called on this loop only. */
+    default long getCpuNanos() {
+        return 0;
+    }
+
     /** Runs {@code task} after the network events and tasks that are ready now. Called on this loop only. */
     default void executeAfterIteration(Runnable task) {
         execute(task);

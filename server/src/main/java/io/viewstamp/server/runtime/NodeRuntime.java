@@ -30,6 +30,11 @@ public interface NodeRuntime {
         return storage.getSyncAgeNanos();
     }
 
+    /** Returns the duration of the latest completed sync. */
+    default long getLastSyncNanos(Storage storage) {
+        return storage.getLastSyncNanos();
+    }
+
     /** Ends the process because it cannot continue; {@code message} tells the operator why. */
     void exitProcess(String message);
 }

@@ -62,6 +62,7 @@ public final class GroupRequests implements CallerListener {
     /** Of that same view. */
     private @Nullable ReplicaReport normalReport;
 
+    private boolean redirecting;
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
     private long requestCount;
@@ -140,7 +141,7 @@ public final class GroupRequests implements CallerListener {
             case PINNED_REVISION ->
                 replica.callLoadedService(service -> addMemberPins(sender, message, service.getHistoryPins()));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
-            case BODY_NOT_SET -> {}
+            case LINK_PROBE, BODY_NOT_SET -> {}
         }
     }
 
@@ -208,13 +209,31 @@ public final class GroupRequests implements CallerListener {
 
     private void dispatchAsBackup(OpenRequest open) {
         String primary = open.caller.getSource().acceptsAnyMember() ? replica.findPrimaryForForwarding() : null;
-        if (primary == null) {
+        if (primary == null || shouldRedirectRequest(open, primary)) {
             open.caller.send(Failures.createRedirect(
                     open.request.id(), channel.getNodeName(), channel.getGroupId(), replica.getRoute()));
         } else if (GroupService.needsPrimary(open.request)) {
             forwarder.forward(open, primary);
         } else {
             replica.tryHandleRequest(open.request, open.caller);
+        }
+    }
+
+    /** A renewal is never redirected, because its client may have too little time left to find another member. */
+    private boolean shouldRedirectRequest(OpenRequest open, String primary) {
+        return replica.shouldRedirectClients(primary)
+                && open.request.getBodyCase() != Request.BodyCase.RENEW_SESSIONS
+                && !open.caller.isNode()
+                && open.caller.tryRedirect();
+    }
+
+    /** Ends the streams once when this backup becomes sick, so that their clients reopen them on another member. */
+    public void redirectStreamsIfSick() {
+        String primary = replica.findPrimaryForForwarding();
+        boolean wasRedirecting = redirecting;
+        redirecting = primary != null && replica.shouldRedirectClients(primary);
+        if (redirecting && !wasRedirecting) {
+            replica.callLoadedService(GroupService::stopReads);
         }
     }
 
@@ -245,7 +264,8 @@ public final class GroupRequests implements CallerListener {
 
     /** Dispatches the queued requests that can proceed or have waited too long. */
     public void resume() {
-        awaitingPrimary = awaitingPrimary && replica.isBetweenPrimaries();
+        // The wait counts from the loss of the primary, and not from the first request after it.
+        var _ = isPrimaryExpected();
         priorityRequests.drain();
         reads.drain();
         writes.drain();
@@ -263,6 +283,7 @@ public final class GroupRequests implements CallerListener {
             }
             normalReport = report;
             publishRoute(replica.getRoute());
+            redirectStreamsIfSick();
         }
     }
 

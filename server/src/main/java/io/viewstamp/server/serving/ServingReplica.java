@@ -22,6 +22,9 @@ public interface ServingReplica {
     @Nullable
     String findPrimaryForForwarding();
 
+    /** Returns true if this backup or its link to {@code primary} is sick, and the primary is healthy. */
+    boolean shouldRedirectClients(String primary);
+
     /** Returns true if this member and the other reachable ones form a quorum. */
     boolean isQuorumReachable();
 

@@ -62,15 +62,20 @@ final class InboundPeer implements ChannelListener {
             transport.getListener().onControlMessage(node, message);
             return;
         }
-        activity.markReceived();
         long groupId = input.readLong();
         if (input.available() > 0 && buffer[offset + Long.BYTES] == SERVING_MESSAGE_MARKER) {
             int headerBytes = Long.BYTES + 1;
             ServingMessage message =
                     ServingMessage.parser().parseFrom(buffer, offset + headerBytes, length - headerBytes);
-            transport.getListener().onServingMessage(channel.getLoop(), node, groupId, message);
+            if (message.hasLinkProbe()) {
+                transport.getConnections(channel.getLoop()).getProber().onProbe(node, message.getLinkProbe());
+            } else {
+                activity.markReceived();
+                transport.getListener().onServingMessage(channel.getLoop(), node, groupId, message);
+            }
             return;
         }
+        activity.markReceived();
         Envelope envelope = MessageCodec.decode(input);
         if (input.available() != 0) {
             throw new IOException(input.available() + " bytes follow a replication message from node " + node);

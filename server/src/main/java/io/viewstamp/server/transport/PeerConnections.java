@@ -30,11 +30,17 @@ final class PeerConnections {
     private final Map<String, PeerLink> stateTransferLinks = new LinkedHashMap<>();
     private final List<InboundPeer> inboundPeers = new ArrayList<>();
     private final ByteBuf encodeBuffer = Unpooled.buffer(ENCODE_BUFFER_BYTES);
+    private final LinkProber prober;
     private boolean sweepScheduled;
 
     PeerConnections(Transport transport, Loop loop) {
         this.transport = transport;
         this.loop = loop;
+        this.prober = new LinkProber(transport, loop);
+    }
+
+    LinkProber getProber() {
+        return prober;
     }
 
     PeerLink getLink(String node, Purpose purpose) {
@@ -43,6 +49,9 @@ final class PeerConnections {
         if (link == null) {
             link = new PeerLink(transport, loop, node, purpose);
             table.put(node, link);
+            if (purpose == Purpose.REPLICATION) {
+                transport.getActivity(node).setLinked(loop.getIndex(), true);
+            }
             scheduleSweep();
         }
         return link;
@@ -99,7 +108,13 @@ final class PeerConnections {
     private void sweep() {
         sweepScheduled = false;
         inboundPeers.removeIf(inbound -> !inbound.sweep());
-        links.values().removeIf(link -> !link.sweep());
+        links.entrySet().removeIf(entry -> {
+            boolean closed = !entry.getValue().sweep();
+            if (closed) {
+                transport.getActivity(entry.getKey()).setLinked(loop.getIndex(), false);
+            }
+            return closed;
+        });
         stateTransferLinks.values().removeIf(link -> !link.sweep());
         if (encodeBuffer.capacity() > ENCODE_BUFFER_BYTES) {
             encodeBuffer.clear().capacity(ENCODE_BUFFER_BYTES);

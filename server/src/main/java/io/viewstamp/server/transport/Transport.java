@@ -167,6 +167,12 @@ public final class Transport {
         });
     }
 
+    /** Control loop. Probes one of the replication connections to {@code node}. */
+    public void sendLinkProbe(String node, int connectionIndex, long sentNanos) {
+        Loop loop = loops.get(getActivity(node).selectLinkedLoop(connectionIndex));
+        getControlLoop().post(loop, () -> getConnections(loop).getProber().sendProbe(node, sentNanos));
+    }
+
     /** Each frame repeats the cluster id, because either node may adopt one after the handshake. */
     private byte[] createControlFrame(byte[] message) {
         return ByteBuffer.allocate(Long.BYTES + message.length)

@@ -15,6 +15,9 @@ public interface TransportListener {
     /** Control loop: no process of {@code node} listens at its address. */
     void onControlRefused(String node);
 
+    /** Control loop. {@code saturated} is true if the event loop at either end uses most of a core. */
+    default void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond) {}
+
     /** Any loop: a peer knows that another data directory holds this node's name, at {@code successorAddress}. */
     void onOwnDiskSuperseded(String successorAddress);
 

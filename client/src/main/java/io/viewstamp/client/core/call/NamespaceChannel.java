@@ -167,6 +167,7 @@ public final class NamespaceChannel {
         if (calls.hasQueuedCalls()) {
             outageDetector.onTimer(nowNanos);
             selector.markLateMembers(nowNanos);
+            endSettlingForLateRenewal(nowNanos);
             sendCalls(nowNanos);
             duplicateLateRenewals(nowNanos);
         }
@@ -293,6 +294,19 @@ public final class NamespaceChannel {
                 return;
             }
             calls.getQueue(call).markSent(call, sendAttempt(call, member, nowNanos));
+        }
+    }
+
+    /** The member that has received the calls may be cut off too, and a session cannot wait for that to be certain. */
+    private void endSettlingForLateRenewal(long nowNanos) {
+        Call renewal = calls.getQueue(Call.Kind.RENEWAL).getHead();
+        if (renewal != null) {
+            long dueNanos = renewal.startNanos + (renewal.deadlineNanos - renewal.startNanos) / 2;
+            if (nowNanos >= dueNanos) {
+                selector.endSettling();
+            } else {
+                runtime.wakeAt(dueNanos);
+            }
         }
     }
 

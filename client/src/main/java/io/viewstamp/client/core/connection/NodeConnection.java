@@ -45,6 +45,9 @@ public final class NodeConnection {
     /** Also the time after which a handshake is suspected. Asking a second node sooner would multiply a storm of handshakes. */
     private static final long UNRESPONSIVE_NANOS = SECOND_NANOS;
 
+    /** A host that has not accepted a connection by then may be cut off. Unlike a slow handshake, that shows no load. */
+    private static final long UNACCEPTED_NANOS = 150 * MILLISECOND_NANOS;
+
     /** Doubles with each consecutive timeout of a ping, which a large frame on a slow link may precede. */
     private static final ExponentialBackoff FAILURE_TIMEOUT_NANOS =
             new ExponentialBackoff(3 * SECOND_NANOS, 12 * SECOND_NANOS);
@@ -159,7 +162,11 @@ public final class NodeConnection {
 
     /** True from a request to connect until the handshake ends or is overdue. */
     public boolean isConnecting(long nowNanos) {
-        return connectRequested || (connection != null && !ready && nowNanos < probeStartNanos + UNRESPONSIVE_NANOS);
+        return connectRequested || (connection != null && !ready && nowNanos < probeStartNanos + getHandshakeDelayNanos());
+    }
+
+    private long getHandshakeDelayNanos() {
+        return accepted ? UNRESPONSIVE_NANOS : UNACCEPTED_NANOS;
     }
 
     public long getReconnectNanos() {
@@ -335,7 +342,7 @@ public final class NodeConnection {
     }
 
     private void checkProbe(long nowNanos) {
-        long timeoutNanos = ready ? roundTrips.getTimeoutNanos(nowNanos) : UNRESPONSIVE_NANOS;
+        long timeoutNanos = ready ? roundTrips.getTimeoutNanos(nowNanos) : getHandshakeDelayNanos();
         if (ready && isDownloading(nowNanos)) {
             // Calls that wait behind the frame still move, but the connection and its streams stay.
             probeStartNanos = Math.max(probeStartNanos, nowNanos - timeoutNanos);
@@ -353,7 +360,7 @@ public final class NodeConnection {
         if (ready) {
             return FAILURE_TIMEOUT_NANOS.getDelay(timeoutCount);
         }
-        return accepted ? HANDSHAKE_TIMEOUT_NANOS : FAILURE_TIMEOUT_NANOS.initialDelay() - UNRESPONSIVE_NANOS;
+        return accepted ? HANDSHAKE_TIMEOUT_NANOS : FAILURE_TIMEOUT_NANOS.initialDelay() - UNACCEPTED_NANOS;
     }
 
     private void setSuspicion(boolean nowSuspected, boolean nowUnresponsive) {
@@ -448,7 +455,7 @@ public final class NodeConnection {
                 .setFeatureLevel(FeatureLevel.CURRENT)
                 .build());
         probeStartNanos = nowNanos;
-        runtime.wakeAt(nowNanos + UNRESPONSIVE_NANOS);
+        runtime.wakeAt(nowNanos + UNACCEPTED_NANOS);
     }
 
     private void receivePartialFrame(ByteBuffer prefix) {

@@ -308,6 +308,10 @@ public final class MemberSelector {
         return null;
     }
 
+    public void endSettling() {
+        settledNanos = 0;
+    }
+
     private boolean isSettling(long nowNanos) {
         return nowNanos < settledNanos
                 && selectedMember != null

@@ -1,5 +1,6 @@
 package io.viewstamp.server.control.status;
 
+import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.ClusterDirectory;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
@@ -57,6 +58,10 @@ public final class HealthCheck {
         if (!initialized) {
             problems.add("it is not part of an initialized cluster yet");
         }
+        ClusterHealth health = directory.getHealth();
+        if (health.isSick(nodeName)) {
+            problems.add("it is sick: " + health.sickNodes().get(nodeName));
+        }
         int notServingCount = 0;
         for (GroupDescriptor group : ownGroups) {
             ReplicaState primary = survey.getReplicas(group.groupId()).values().stream()
@@ -87,6 +92,9 @@ public final class HealthCheck {
                 notServingCount,
                 degradedCount,
                 noMajorityCount,
+                health.isSick(nodeName),
+                health.sickNodes().size(),
+                health.getFaultyLinks(nodeName).size(),
                 localReports.getLedger().describeResources(),
                 collectRequestRates(replicas));
     }

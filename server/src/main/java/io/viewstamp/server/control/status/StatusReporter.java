@@ -1,5 +1,6 @@
 package io.viewstamp.server.control.status;
 
+import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.ClusterDirectory;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
@@ -198,6 +199,11 @@ public final class StatusReporter {
                 .setHttpAddress(reply.getHttpAddress())
                 // Gossip keeps the last primary of a group that cannot elect another.
                 .setPrimaryCount(context.directory().isReachable(member.name()) ? member.primaryCount() : 0);
+        ClusterHealth health = context.directory().getHealth();
+        status.setSickReason(health.sickNodes().getOrDefault(member.name(), ""));
+        health.getFaultyLinks(member.name())
+                .forEach((peer, reason) ->
+                        status.addFaultyLinksBuilder().setPeer(peer).setReason(reason));
         for (ReplicaState replica : survey.getRunningReplicas(member.name())) {
             GroupDescriptor group = context.directory().findDescriptor(replica.getGroupId());
             if (group != null

@@ -22,6 +22,7 @@ public final class SimulatedLoop implements EventLoop {
     private long taskEndNanos;
     private long resumeNanos;
     private long chargedNanos;
+    private long cpuNanos;
     private boolean iterating;
     private int remainingTaskCount;
 
@@ -49,6 +50,16 @@ public final class SimulatedLoop implements EventLoop {
     /** Called by the running task. */
     void chargeCpuTime(long durationNanos) {
         chargedNanos += durationNanos;
+        cpuNanos += durationNanos;
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return cpuNanos;
+    }
+
+    long getTaskNanos() {
+        return taskNanos;
     }
 
     /** Makes each task take {@code durationNanos}, after which the tasks that it has submitted begin. */

@@ -64,6 +64,11 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         return Math.max(storage.getSyncAgeNanos(), walThread.getTaskAgeNanos());
     }
 
+    @Override
+    public long getLastSyncNanos(Storage storage) {
+        return Math.max(storage.getLastSyncNanos(), walThread.getTaskNanos());
+    }
+
     public void stallReplicaLoop(int index, long durationNanos) {
         replicaLoops.get(index).stall(durationNanos);
     }

@@ -43,14 +43,17 @@ class PlacementTest {
         cluster.runExpectingFailure("n4", Requests.transferPrimary("orders", "n3"), FailureCode.FAILED_PRECONDITION);
     }
 
-    /** A stall of 900 ms is too short to count as a failure. */
+    /** Each stall is too short to count as a failure. */
     @ParameterizedTest
-    @CsvSource({"0, n2", "900, n3"})
+    @CsvSource({"0, n2", "450, n3"})
     void failoverSkipsASuccessorWithALateLoop(long stallMillis, String expectedPrimary) {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"));
-        cluster.getNode("n2").stallReplicaLoop(0, stallMillis);
-        cluster.runForMillis(2_500);
+        cluster.runForMillis(10_000);
+        for (int cycle = 0; cycle < 8; cycle++) {
+            cluster.getNode("n2").stallReplicaLoop(0, stallMillis);
+            cluster.runForMillis(460);
+        }
         assertThat(cluster.getStatus("n3", "orders").getPrimary()).isEqualTo("n1");
 
         cluster.getNode("n1").kill();

@@ -51,6 +51,7 @@ import java.util.stream.IntStream;
 public final class ScriptedCluster {
     static final long CLUSTER_ID = 42;
     static final Duration REMOVAL_TIMEOUT = Duration.ofMinutes(15);
+    private static final Duration LONG_REPLACEMENT_TIMEOUT = Duration.ofHours(1);
     private static final String ABSENT_NODE = "absent";
 
     public final Scheduler scheduler;
@@ -64,14 +65,16 @@ public final class ScriptedCluster {
     private final NavigableMap<String, ScriptedNode> nodes = new TreeMap<>();
     private final SimulatedClientRuntime client;
     private final SplittableRandom random;
+    private final Duration replacementTimeout;
     private List<String> isolatedNodes = List.of();
 
     /** Starts the nodes without initializing them. Dead members are not replaced within the duration of a test. */
     ScriptedCluster(int nodeCount, long seed) {
-        this(createScheduler(), nodeCount, seed, NodeOptions.DEFAULT);
+        this(createScheduler(), nodeCount, seed, NodeOptions.DEFAULT, LONG_REPLACEMENT_TIMEOUT);
     }
 
-    private ScriptedCluster(Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions) {
+    private ScriptedCluster(Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions, Duration replacementTimeout) {
+        this.replacementTimeout = replacementTimeout;
         this.scheduler = scheduler;
         this.nodeOptions = nodeOptions;
         random = new SplittableRandom(seed);
@@ -100,7 +103,12 @@ public final class ScriptedCluster {
 
     public static ScriptedCluster startInitialized(
             Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions) {
-        return initCluster(new ScriptedCluster(scheduler, nodeCount, seed, nodeOptions));
+        return initCluster(new ScriptedCluster(scheduler, nodeCount, seed, nodeOptions, LONG_REPLACEMENT_TIMEOUT));
+    }
+
+    public static ScriptedCluster startWithReplacementTimeout(
+            int nodeCount, long seed, NodeOptions nodeOptions, Duration replacementTimeout) {
+        return initCluster(new ScriptedCluster(createScheduler(), nodeCount, seed, nodeOptions, replacementTimeout));
     }
 
     /** Returns three initialized nodes, of which {@code previousReleaseNode} announces the previous feature level. */
@@ -154,7 +162,7 @@ public final class ScriptedCluster {
         List<String> seeds =
                 seedNodes.stream().map(SimulatedNetwork::getAddress).toList();
         NodeIdentity identity = new NodeIdentity(
-                        name, SimulatedNetwork.getAddress(host), "", seeds, Duration.ofHours(1))
+                        name, SimulatedNetwork.getAddress(host), "", seeds, replacementTimeout)
                 .withRemovalTimeout(REMOVAL_TIMEOUT);
         nodes.put(host, new ScriptedNode(this, host, identity, random.split()));
         getNode(host).start();

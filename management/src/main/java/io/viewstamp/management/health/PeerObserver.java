@@ -1,0 +1,191 @@
+package io.viewstamp.management.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewstamp.management.ProbeResponse;
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.Member.State;
+import io.viewstamp.management.detector.FailureDetector;
+import io.viewstamp.management.gossip.Membership;
+import io.viewstamp.management.health.PeerRecord.ProcessDelays;
+import io.viewstamp.management.wire.Complaint;
+import io.viewstamp.management.wire.Heartbeat;
+import io.viewstamp.management.wire.MemberEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the nodes that the failure detector watches. Each delay is compared with
+ * the median of the other peers, so an observer that is slow itself, or is part of an overloaded cluster, complains about none.
+ */
+final class PeerObserver {
+    /** A median delay above this means that this node or most of its peers are overloaded. */
+    private static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+    /** In events per second. A smaller increase overloads no healthy node. */
+    private static final long OVERLOAD_RATE_MARGIN = 2_000;
+
+    private final ManagerHost host;
+    private final Membership membership;
+    private final FailureDetector detector;
+    private final long replacementTimeoutNanos;
+    private final Map<String, PeerRecord> records = new TreeMap<>();
+    private final SyncSamples ownSyncSamples = new SyncSamples();
+    private final DelayScore ownSyncs;
+
+    PeerObserver(ManagerHost host, Membership membership, FailureDetector detector, long replacementTimeoutNanos) {
+        this.host = host;
+        this.membership = membership;
+        this.detector = detector;
+        this.replacementTimeoutNanos = replacementTimeoutNanos;
+        ownSyncs = new DelayScore(PeerRecord.SYNC_MARGIN_NANOS, host.getNanoTime());
+    }
+
+    List<Complaint> listComplaints() {
+        return records.values().stream()
+                .map(PeerRecord::getComplaint)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns true if {@code node} has had slow samples lately, even too few for a complaint. */
+    boolean hasRecentSlowSample(String node) {
+        PeerRecord record = records.get(node);
+        return record != null
+                && (record.getDelays().responses.hasRecentSlowSample()
+                        || record.getDelays().syncs.hasRecentSlowSample());
+    }
+
+    boolean isMedianPeerOverloaded() {
+        return computeMedian(listDelays(null, delays -> delays.responses)) > OVERLOAD_DELAY_NANOS;
+    }
+
+    void onProbeResponse(String node, ProbeResponse response) {
+        PeerRecord record = records.get(node);
+        if (record != null) {
+            record.getDelays().probes.onResponse(response, host.getNanoTime());
+        }
+    }
+
+    void onHeartbeat(String node, Heartbeat heartbeat) {
+        PeerRecord record = records.get(node);
+        if (record == null) {
+            return;
+        }
+        long nowNanos = host.getNanoTime();
+        ProcessDelays delays = record.getDelays();
+        delays.probes.onHeartbeat(nowNanos);
+        long syncNanos = delays.syncSamples.extractDurationNanos(heartbeat);
+        if (syncNanos >= 0) {
+            delays.syncs.addDelay(syncNanos);
+        }
+        // The median is computed only for the few samples that could exceed it.
+        boolean slow = syncNanos > PeerRecord.SYNC_MARGIN_NANOS
+                && delays.syncs.exceedsReference(syncNanos, computeSyncReference(record));
+        delays.syncs.addSample(slow, nowNanos);
+    }
+
+    void advanceTime(long elapsedNanos) {
+        long nowNanos = host.getNanoTime();
+        updateRecords(nowNanos);
+        long ownSyncNanos = ownSyncSamples.extractDurationNanos(
+                host.getSyncStallNanos(), host.getLastSyncNanos(), host.getSyncCount());
+        if (ownSyncNanos >= 0) {
+            ownSyncs.addDelay(ownSyncNanos);
+        }
+        // A stall of this node delays all responses, so all of them enter the references before any is judged.
+        Map<String, Long> delaysByNode = new TreeMap<>();
+        for (PeerRecord record : records.values()) {
+            long delayNanos = record.getDelays().probes.pollDelayNanos(nowNanos);
+            if (delayNanos >= 0) {
+                record.getDelays().responses.addDelay(delayNanos);
+                delaysByNode.put(record.name, delayNanos);
+            }
+        }
+        for (PeerRecord record : records.values()) {
+            Long delayNanos = delaysByNode.get(record.name);
+            if (delayNanos != null) {
+                judgeResponseDelay(record, delayNanos, nowNanos);
+            }
+            boolean failed = detector.isFailed(record.name);
+            State state = membership.getState(record.name);
+            ProcessDelays delays = record.getDelays();
+            // A score that no sample can lower any more must still expire.
+            if (state == State.DEAD) {
+                delays.responses.addSample(false, nowNanos);
+                delays.syncs.addSample(false, nowNanos);
+            }
+            record.advanceTime(elapsedNanos, failed, detector.isReportingStall(record.name), state, nowNanos);
+            if (!failed && delays.probes.tryStartProbe(delays.responses.hasRecentSlowSample(), nowNanos)) {
+                host.sendLinkProbe(record.name, delays.probes.getConnectionIndex(), nowNanos);
+            }
+        }
+    }
+
+    /** Release 0.3.0 publishes no health report and answers no probe, so its nodes are not observed. */
+    private void updateRecords(long nowNanos) {
+        records.values().removeIf(record -> !detector.isWatched(record.name));
+        for (MemberEntry entry : membership.getEntries()) {
+            String node = entry.getName();
+            if (!entry.hasHealth()) {
+                records.remove(node);
+            } else if (detector.isWatched(node)) {
+                records.computeIfAbsent(
+                                node, _ -> new PeerRecord(node, entry.getProcessId(), replacementTimeoutNanos, nowNanos))
+                        .setProcessId(entry.getProcessId(), nowNanos);
+            }
+        }
+    }
+
+    private void judgeResponseDelay(PeerRecord record, long delayNanos, long nowNanos) {
+        ProcessDelays delays = record.getDelays();
+        boolean late = delayNanos > PeerRecord.RESPONSE_MARGIN_NANOS
+                && delays.responses.exceedsReference(
+                        delayNanos, computeMedian(listDelays(record, other -> other.responses)));
+        boolean slow = late && !isOverloaded(record);
+        if (delayNanos <= PeerRecord.RESPONSE_MARGIN_NANOS) {
+            delays.probes.recordSustainedRate();
+        }
+        delays.responses.addSample(slow, nowNanos);
+        if (!delays.responses.hasRecentSlowSample()) {
+            delays.probes.selectNextConnection();
+        }
+    }
+
+    /**
+     * Returns true if its load explains the delay of a peer, and would slow any other node too: an event loop uses a whole
+     * core, or the load far exceeds both that of the other peers and what this peer has sustained.
+     */
+    private boolean isOverloaded(PeerRecord record) {
+        LinkProbes probes = record.getDelays().probes;
+        long medianRate = computeMedian(records.values().stream()
+                .filter(other -> !other.equals(record))
+                .mapToLong(other -> other.getDelays().probes.getLatestResponse().eventsPerSecond()));
+        long referenceRate = Math.max(medianRate, probes.getSustainedRate());
+        return probes.getLatestResponse().saturated()
+                || probes.getLatestResponse().eventsPerSecond() > referenceRate * 3 / 2 + OVERLOAD_RATE_MARGIN;
+    }
+
+    private long computeSyncReference(PeerRecord excluded) {
+        LongStream own = LongStream.of(ownSyncs.getSmoothedNanos()).filter(delayNanos -> delayNanos >= 0);
+        return computeMedian(LongStream.concat(own, listDelays(excluded, delays -> delays.syncs)));
+    }
+
+    private LongStream listDelays(@Nullable PeerRecord excluded, Function<ProcessDelays, DelayScore> metric) {
+        return records.values().stream()
+                .filter(record -> !record.equals(excluded) && membership.getState(record.name) != State.DEAD)
+                .mapToLong(record -> metric.apply(record.getDelays()).getSmoothedNanos())
+                .filter(delayNanos -> delayNanos >= 0);
+    }
+
+    /** Returns the upper median, or -1 if there is no value. */
+    private static long computeMedian(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? -1 : sorted[sorted.length / 2];
+    }
+}

@@ -1,0 +1,202 @@
+package io.viewstamp.simulator.failures;
+
+import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
+import static io.viewstamp.simulator.runtime.Scheduler.MILLISECOND;
+import static io.viewstamp.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.simulator.control.ScriptedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Nodes and links that are slow or unreliable, but not dead. In simulated time. */
+class SickNodeTest extends ScriptedFailureTest {
+    private static final long FAULT_NANOS = 600 * SECOND;
+    private static final long REPLACEMENT_TIMEOUT_MILLIS = 30_000;
+    private static final String VALUE = "v".repeat(2_000);
+
+    enum Fault {
+        STARVED_CPU,
+        DELAYED_LINKS,
+        NARROW_LINKS,
+        SLOW_DISK
+    }
+
+    private void startSettledCluster(int nodeCount, NodeOptions options) {
+        cluster = ScriptedCluster.startWithReplacementTimeout(nodeCount, seed, options, Duration.ofMillis(REPLACEMENT_TIMEOUT_MILLIS));
+        cluster.runForMillis(15_000);
+        connectClient();
+        backups = listMembers(primary).stream()
+                .filter(node -> !node.equals(primary))
+                .toList();
+    }
+
+    private List<String> listMembers(String reporter) {
+        return cluster.getStatus(reporter, NAMESPACE).getMembersList().stream()
+                .map(MemberStatus::getNode)
+                .toList();
+    }
+
+    private NodeStatus getNodeStatus(String reporter, String node) {
+        return cluster
+                .run(reporter, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+                .getStatus()
+                .getNodesList()
+                .stream()
+                .filter(status -> status.getName().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void injectFault(Fault fault, String node) {
+        switch (fault) {
+            case STARVED_CPU -> starveNode(node);
+            case DELAYED_LINKS -> cluster.getNodeNames().forEach(peer -> delayLink(node, peer));
+            case NARROW_LINKS ->
+                cluster.getNodeNames().forEach(peer -> {
+                    var _ = cluster.network.limitConnectionRate(node, peer, 150_000);
+                });
+            case SLOW_DISK -> cluster.getNode(node).setSyncMillis(200);
+        }
+    }
+
+    private void delayLink(String source, String target) {
+        cluster.network.delayLink(source, target, 150 * MILLISECOND, FAULT_NANOS);
+    }
+
+    private void starveNode(String node) {
+        cluster.getNode(node).pause(100);
+        cluster.scheduler.schedule(102 * MILLISECOND, () -> starveNode(node));
+    }
+
+    /** Starts 100 calls per second on each client, and returns the latencies, which grow as the calls complete. */
+    private List<Long> runLoad(List<ScriptedClient> callers, int durationMillis, boolean writes) {
+        List<Long> latenciesMillis = new ArrayList<>();
+        for (int index = 0; index < durationMillis / 10; index++) {
+            long startMillis = cluster.getNowMillis();
+            for (ScriptedClient caller : callers) {
+                CompletableFuture<?> call =
+                        writes ? caller.namespace.putAsync("key", VALUE) : caller.namespace.getAsync("key");
+                var _ = call.whenComplete((_, failure) ->
+                        latenciesMillis.add(failure == null ? cluster.getNowMillis() - startMillis : Long.MAX_VALUE));
+            }
+            cluster.runForMillis(10);
+        }
+        return latenciesMillis;
+    }
+
+    private List<Long> runWrites(int durationMillis) {
+        return runLoad(List.of(client), durationMillis, true);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void primaryLeavesASickNodeWithinThreeSecondsAndItsReplicaAfterTheTimeout(Fault fault) {
+        startSettledCluster(5, NodeOptions.DEFAULT);
+        Leadership leadership = client.becomeLeader();
+        String reporter = backups.getFirst();
+        runWrites(1_000);
+
+        injectFault(fault, primary);
+        List<Long> latenciesMillis = runWrites(3_000);
+        assertThat(cluster.getStatus(reporter, NAMESPACE).getPrimary()).isIn(backups);
+        assertThat(getNodeStatus(reporter, primary).getSickReason()).isNotEmpty();
+
+        runWrites(5_000);
+        assertThat(listMembers(reporter)).contains(primary);
+        // Without its primary, the node has too little traffic to fill narrow links.
+        if (fault != Fault.NARROW_LINKS) {
+            runWrites((int) REPLACEMENT_TIMEOUT_MILLIS);
+            assertThat(listMembers(reporter)).hasSize(3).doesNotContain(primary);
+        }
+        assertThat(latenciesMillis).hasSize(300).doesNotContain(Long.MAX_VALUE);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    void primaryMovesIfOnlyItsLinksToItsBackupsAreSlow() {
+        startSettledCluster(5, NodeOptions.DEFAULT);
+        backups.forEach(backup -> delayLink(primary, backup));
+
+        runWrites(3_000);
+        assertThat(cluster.getStatus(backups.getFirst(), NAMESPACE).getPrimary())
+                .isIn(backups);
+    }
+
+    @Test
+    void spreadClientsLeaveASickBackupUnlessTheyReachNoOtherMember() {
+        startSettledCluster(3, NodeOptions.DEFAULT.withSpreadConnectionCount(1));
+        String sickNode = backups.getFirst();
+        List<ScriptedClient> callers = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            callers.add(new ScriptedClient(cluster, "caller-" + index));
+        }
+        ScriptedClient confined = new ScriptedClient(cluster, "confined");
+        confined.disconnectFrom(List.of(primary, backups.getLast()), 600_000);
+        Leadership leadership = confined.becomeLeader();
+        runLoad(callers, 18_000, false);
+
+        cluster.getNodeNames().forEach(peer -> cluster.network.delayLink(sickNode, peer, 100 * MILLISECOND, FAULT_NANOS));
+        List<Long> beforeVerdictMillis = runLoad(callers, 1_000, false);
+        runLoad(callers, 4_000, false);
+        List<Long> afterVerdictMillis = runLoad(callers, 10_000, false);
+        List<Long> confinedMillis = runLoad(List.of(confined), 10_000, false);
+
+        assertThat(beforeVerdictMillis).anyMatch(latencyMillis -> latencyMillis >= 100);
+        assertThat(afterVerdictMillis.stream().filter(latencyMillis -> latencyMillis >= 100))
+                .hasSizeLessThan(afterVerdictMillis.size() / 100);
+        assertThat(confinedMillis).hasSizeGreaterThan(900).allMatch(latencyMillis -> latencyMillis < 1_000);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    void backupBehindACutLinkIsReportedAndReplaced() {
+        startSettledCluster(5, NodeOptions.DEFAULT);
+        String backup = backups.getFirst();
+        cluster.network.blockLink(primary, backup, FAULT_NANOS);
+
+        runWrites(10_000);
+        assertThat(getNodeStatus(backups.getLast(), backup).getFaultyLinksList())
+                .singleElement()
+                .matches(link -> link.getPeer().equals(primary));
+        runWrites((int) REPLACEMENT_TIMEOUT_MILLIS);
+        assertThat(listMembers(primary)).hasSize(3).contains(primary).doesNotContain(backup);
+    }
+
+    @Test
+    void flappingNodeIsReplaced() {
+        startSettledCluster(5, NodeOptions.DEFAULT);
+        String flappingNode = backups.getFirst();
+        for (int cycle = 0; cycle < 3; cycle++) {
+            cluster.getNode(flappingNode).kill();
+            cluster.runForMillis(REPLACEMENT_TIMEOUT_MILLIS * 2 / 3);
+            cluster.getNode(flappingNode).start();
+            cluster.runForMillis(2_000);
+        }
+        assertThat(listMembers(primary)).hasSize(3).doesNotContain(flappingNode);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELAYED_LINKS", "SLOW_DISK"})
+    void nothingMovesWhileAllNodesAreSlow(Fault fault) {
+        startSettledCluster(5, NodeOptions.DEFAULT);
+        List<String> expectedMembers = listMembers(primary);
+        long expectedView = cluster.getStatus(primary, NAMESPACE).getView();
+
+        cluster.getNodeNames().forEach(node -> injectFault(fault, node));
+        runWrites(40_000);
+        assertThat(listMembers(primary)).isEqualTo(expectedMembers);
+        assertThat(cluster.getStatus(primary, NAMESPACE).getView()).isEqualTo(expectedView);
+    }
+}
