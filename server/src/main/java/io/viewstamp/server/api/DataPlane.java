@@ -24,6 +24,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** While {@code removed} is true, no connection from this node makes an empty {@code node} join the cluster. */
     void setPeerRemoved(String node, boolean removed);
 
+    /** While {@code alive} is true, handshakes refuse an empty node with the name {@code node} at another address. */
+    void setPeerAlive(String node, boolean alive);
+
     /** Returns the id of the data directory. */
     long getDiskId();
 

@@ -318,6 +318,8 @@ public final class ClusterController implements ControlPlane {
         @Override
         public void onMemberChanged(Member member) {
             dataPlane.setPeerRemoved(member.name(), member.intent() == NodeIntent.REMOVED);
+            dataPlane.setPeerAlive(
+                    member.name(), member.state() != Member.State.DEAD && member.intent() != NodeIntent.REMOVED);
             if (!member.address().equals(addressesByNode.put(member.name(), member.address()))) {
                 for (GroupDescriptor descriptor : manager.getDescriptors()) {
                     if (descriptor.members().contains(member.name())) {

@@ -112,6 +112,11 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void setPeerAlive(String node, boolean alive) {
+        transport.getIdentities().setAlive(node, alive);
+    }
+
+    @Override
     public long getDiskId() {
         return context.storage().getDiskId();
     }

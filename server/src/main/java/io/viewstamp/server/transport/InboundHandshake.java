@@ -89,6 +89,7 @@ final class InboundHandshake implements ChannelListener {
                 .build();
         String mismatch = findMismatch(hello, reply);
         PeerDisk successor = transport.getIdentities().findSuccessor(hello.getPeer());
+        String nameConflict = transport.getIdentities().findNameConflict(hello.getPeer());
         if (mismatch != null) {
             logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
@@ -112,6 +113,9 @@ final class InboundHandshake implements ChannelListener {
                     reply.toBuilder().setSuccessorAddress(successor.address()).build(),
                     FailureCode.HANDSHAKE_MISMATCH,
                     problem);
+        } else if (nameConflict != null) {
+            logRefusal(nameConflict, nameConflict);
+            refuse(reply, FailureCode.HANDSHAKE_MISMATCH, nameConflict);
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");

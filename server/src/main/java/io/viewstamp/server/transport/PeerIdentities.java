@@ -18,6 +18,7 @@ public final class PeerIdentities {
     private final String ownName;
     private final Map<String, PeerDisk> disksByNode = new ConcurrentHashMap<>();
     private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
+    private final Set<String> aliveNodes = ConcurrentHashMap.newKeySet();
     private volatile DiskVersion ownDisk = DiskVersion.getDefaultInstance();
     private volatile long ownSeedsHash;
     private @Nullable Long firstRefusalNanos;
@@ -46,6 +47,31 @@ public final class PeerIdentities {
         } else {
             removedNodes.remove(node);
         }
+    }
+
+    public void setAlive(String node, boolean alive) {
+        if (alive) {
+            aliveNodes.add(node);
+        } else {
+            aliveNodes.remove(node);
+        }
+    }
+
+    /** Returns why the sender of {@code hello}, a disk that has not joined yet, may not take its name now, or null if it may. */
+    @Nullable
+    String findNameConflict(PeerHello hello) {
+        PeerDisk holder = disksByNode.get(hello.getNodeName());
+        boolean conflict = holder != null
+                && holder.version() > 0
+                && hello.hasDisk()
+                && hello.getDisk().getVersion() == 0
+                && hello.getDisk().getDiskId() != holder.diskId()
+                && !hello.getAdvertisedAddress().equals(holder.address())
+                && aliveNodes.contains(holder.node());
+        return holder != null && conflict
+                ? "the name " + holder.node() + " belongs to a running node at " + holder.address()
+                        + "; choose another name, or stop that node to replace it"
+                : null;
     }
 
     DiskVersion getOwnDisk() {

@@ -8,5 +8,7 @@ public enum DiskFault {
     /** Every operation blocks. */
     STALLED,
     /** Every sync fails. */
-    SYNC_ERROR
+    SYNC_ERROR,
+    /** Every sync takes half a second longer. */
+    SLOW
 }

@@ -41,6 +41,7 @@ public final class DiskFaultAgent implements ClassFileTransformer {
 
     private static final int CONTROL_SIZE_BYTES = 16;
     private static final long STALL_POLL_INTERVAL_NANOS = 2_000_000;
+    private static final long SLOW_SYNC_NANOS = 500_000_000;
     private static final String STORAGE_PACKAGE = "io/viewstamp/storage/";
     private static final List<String> FILE_INTERFACES =
             List.of(STORAGE_PACKAGE + "DataDirectory", STORAGE_PACKAGE + "DataFile");
@@ -85,6 +86,9 @@ public final class DiskFaultAgent implements ClassFileTransformer {
             while (readFault() == DiskFault.STALLED) {
                 LockSupport.parkNanos(STALL_POLL_INTERVAL_NANOS);
             }
+        } else if (fault == DiskFault.SLOW && operation.equals("sync")) {
+            countAffectedOperation();
+            LockSupport.parkNanos(SLOW_SYNC_NANOS);
         } else if (fault == DiskFault.FULL && operation.equals("write")) {
             countAffectedOperation();
             throw new IOException("No space left on device");

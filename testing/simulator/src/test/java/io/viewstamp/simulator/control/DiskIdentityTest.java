@@ -6,7 +6,6 @@ import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
 import io.viewstamp.storage.DiskId;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +53,6 @@ class DiskIdentityTest {
     }
 
     @Test
-    @ExpectedFailure("An empty node takes the name of a node that runs and answers at another address")
     void runningNodeKeepsItsNameAgainstAnEmptyOne() {
         // The two processes refute each other's member entry, so the timing decides which one the others contact.
         original.expectExit();
@@ -73,6 +71,18 @@ class DiskIdentityTest {
                 cluster.getNode(host).kill();
             }
         }
+    }
+
+    @Test
+    void refusedEmptyNodeTakesTheNameOnceItsHolderIsDead() {
+        cluster.addNode("n1", "second", List.of("n2", "n3"));
+        cluster.runForMillis(15_000);
+        assertHolder("n1");
+
+        original.kill();
+        cluster.runForMillis(15_000);
+        cluster.waitUntilHealthy("default");
+        assertHolder("second");
     }
 
     @Test
