@@ -7,6 +7,8 @@ node with up to 2.2 times the mean request rate.
 
 ## Impaired nodes
 
+The [health model](node-health.md) has since replaced the delays of this section. The report of loading remains.
+
 Heartbeats carry whether a replica is loading or recovering, and the 90th percentile of 50 samples of the loop delay and of the age
 of the current sync. Gossip was rejected for this: the condition changes within seconds, and only a node's peers need it.
 Slow is relative, so a cluster of equally slow disks still balances.

@@ -1,0 +1,60 @@
+# One health model for sick nodes and links
+
+**Problem.** Clean kills and partitions were handled, and slow machines were not. With five nodes and 20 namespaces:
+
+| Fault | Before |
+|---|---|
+| One node runs for 2 ms in every 62 | It kept its primaries for the whole fault, at a p99 of 1-10 s |
+| One node's outgoing link falls to 10 Mbit/s | The same |
+| The link between a primary and one backup is cut | The group had no fault tolerance although two nodes were spare, and `status` showed health |
+| A node is down for 100 of 114 s, in five outages | It kept every replica |
+
+"Impaired" came from delays that a node reported about itself, and only kept further primaries from it. A node cannot see its own slow link.
+
+## Design
+
+1. **Observe.** Each node probes the replication connections to its peers twice a second, and ten times a second after a slow sample. The response takes the peer's own replication
+   connection, so a round trip has both send queues and both event loops. Heartbeats carry the duration of the last sync. Outages come from the failure detector.
+2. **Complain.** A delay is compared with the median of the observer's other peers. A leaky score turns 1.2 s of slow samples into a complaint, which goes into the observer's member entry.
+   Its stage is active, lasting (the faults add up to the replacement timeout) or probation.
+3. **Judge.** Verdicts are a pure function of the gossiped complaints. A node is sick if most of its observers, and at least two, complain. Complaints of such nodes are then ignored. A link is
+   faulty if both ends complain. There is no verdict unless the sick and failed nodes are a minority.
+4. **Act.** Backups suspect a primary without a healthy quorum. A sick backup redirects its clients. The repair planner replaces members with lasting verdicts. The balancer avoids probation.
+
+The work grows with the peers, not with the groups. Only a change of a verdict visits the groups, once.
+
+## Options
+
+Only the chosen ones were built, except where a row has a result.
+
+| Question | Option | Verdict |
+|---|---|---|
+| The signal | Round trips of heartbeats | They have a quiet connection and their own loop, so they miss a full send queue, a stuck replica loop and a path that drops only large packets. |
+| | Acknowledgement delay and lag in each group | Needs load, and state in each group. |
+| | **Probes on the replication connections** | Chosen. They stay on a connection while it is slow, since one can carry all the traffic. |
+| Who decides | The subject, from accusations in heartbeats | A flapping node forgets at each start, and no node would know how many others are sick. |
+| | **Every node, from gossip** | Chosen. Complaints change rarely, and a node publishes at most twice a second. |
+| Who moves the primary | The sick node, by transfers | Needs CPU time and bandwidth on the node that lacks them. |
+| | **Its backups, by suspicion** | Chosen. It is one more condition in `Backup`, and a view change already needs a quorum of suspicions. |
+| How clients leave | A flag in the route | Every client would need the policy. |
+| | **`NOT_PRIMARY` for 300 ms in each 4 s** | Chosen. A client that reaches no other member persists and is served. Renewals are never refused. |
+| A cut link without a spare node | Move the primary to the third member | It restores a third copy, but tolerates the same failures: the group depends on that member either way. Not built. |
+| Distance | Absolute round trips | A remote zone would be sick for ever. The minimum since the peer's start is subtracted. |
+
+## What failed
+
+- **An overloaded primary looked sick.** I expected CPU time to tell the two apart: a loop that uses most of a core is excused. But `OverloadTest` with an exhausted packet rate then had two view changes,
+  because that primary is slow with an idle CPU. A delay is now also excused if the node's event rate exceeds 1.5 times both the median peer's and the rate that it has sustained promptly. The second term alone would excuse a bad link that gets its first load,
+  and the first alone a starved node with the hottest namespace.
+- **A repaired link was used again.** Once no group had both ends, they stopped watching each other, the complaint ended, and the balancer paired them again. A node now keeps watching those that it complains about.
+- **A slow disk took over 3 s,** because slow heartbeats come once a second. A node whose last sync exceeded 50 ms now sends three a second.
+- **Ignoring a new process's samples for 10 s** raced with the balancer, which waits as long. The samples now count at once and hold the balancer back; only the complaint waits.
+- **A short hold is not enough for trust.** A node with a narrow link is healthy as soon as it has no primaries. Hence a verdict that ends in seconds, and a probation of minutes.
+
+## Limits
+
+- A slow CPU that is fully used, as after thermal throttling, counts as overload and not as sickness.
+- A load that rises slowly to saturation without using a core can cause a verdict. The successor must not be on probation, so the primary moves at most once to each member per probation.
+- A spread client returns to its member every 5 s and is redirected again, until the replica is replaced. Its calls of that moment are slow.
+- One stall of a successor no longer makes a view change skip it. The old mechanism did that for 5 s.
+- Lag is no signal of its own: a backup lags because its link, loop or disk is slow, which are measured.
