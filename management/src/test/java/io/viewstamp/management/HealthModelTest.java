@@ -177,7 +177,8 @@ class HealthModelTest {
     @ValueSource(booleans = {false, true})
     void groupsLeaveAFaultyLinkAndNeitherEndIsSick(boolean cut) {
         startCluster(7);
-        List<String> ends = cluster.protocol.getDescriptors().getFirst().members().subList(0, 2);
+        List<String> ends =
+                cluster.protocol.getDescriptors().getFirst().members().subList(0, 2);
         Set<String> link = Set.copyOf(ends);
         cluster.cutLinks = (from, to) -> cut && from != to && link.contains(from.name) && link.contains(to.name);
         cluster.linkDelays = (from, to) -> link.contains(from.name) && link.contains(to.name) ? DELAY_NANOS : 0;

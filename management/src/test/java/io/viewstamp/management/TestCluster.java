@@ -2,7 +2,6 @@ package io.viewstamp.management;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.ToLongBiFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongBiFunction;
 
 /** Managers on a simulated clock and network. Everything follows from the seed. */
 final class TestCluster {

@@ -203,7 +203,11 @@ final class TestNode implements ManagerHost {
         sendProbeMessage(
                 receiver,
                 () -> receiver.sendProbeMessage(
-                        this, () -> manager.onLinkProbeResponse(node, new ProbeResponse(sentNanos, saturated || receiver.saturated, receiver.eventsPerSecond))));
+                        this,
+                        () -> manager.onLinkProbeResponse(
+                                node,
+                                new ProbeResponse(
+                                        sentNanos, saturated || receiver.saturated, receiver.eventsPerSecond))));
     }
 
     private void sendProbeMessage(TestNode receiver, Runnable onReceived) {

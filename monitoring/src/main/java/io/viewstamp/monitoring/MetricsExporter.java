@@ -92,7 +92,8 @@ final class MetricsExporter {
     private static List<MetricSnapshot> createClusterGauges(NodeHealth health) {
         return List.of(
                 createCountGauge("viewstamp_nodes", "Nodes of the cluster.", "state", NODE_STATES, health.nodeStates()),
-                createGauge("viewstamp_sick", "1 if most peers find this node slow or unreliable.", health.sick() ? 1 : 0),
+                createGauge(
+                        "viewstamp_sick", "1 if most peers find this node slow or unreliable.", health.sick() ? 1 : 0),
                 createGauge("viewstamp_nodes_sick", "Sick nodes of the cluster.", health.sickNodeCount()),
                 createGauge("viewstamp_faulty_links", "Slow or cut links of this node.", health.faultyLinkCount()),
                 createGauge(

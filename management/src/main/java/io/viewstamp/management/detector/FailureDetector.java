@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.viewstamp.management.Watch;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
+import io.viewstamp.management.Watch;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.Heartbeat;
@@ -219,7 +219,9 @@ public final class FailureDetector {
         peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), heartbeat.getSyncCount(), nowNanos);
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
         // A pause of this node explains the peer's verdict, which its next heartbeat withdraws.
-        boolean unheard = heartbeat.getReceiverOverdue() && nowNanos - pauseEndNanos > PAUSE_GRACE_TICKS * tickNanos && nowNanos - nextTickNanos < 2 * tickNanos;
+        boolean unheard = heartbeat.getReceiverOverdue()
+                && nowNanos - pauseEndNanos > PAUSE_GRACE_TICKS * tickNanos
+                && nowNanos - nextTickNanos < 2 * tickNanos;
         if (stalled) {
             setFailed(peer, true, syncStalled ? "its disk is stalled" : "its event loop is stalled");
         } else {

@@ -1,11 +1,11 @@
 package io.viewstamp.management.gossip;
 
-import io.viewstamp.management.wire.HealthReport;
-import io.viewstamp.management.wire.Complaint;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
+import io.viewstamp.management.wire.Complaint;
 import io.viewstamp.management.wire.Entry;
+import io.viewstamp.management.wire.HealthReport;
 import io.viewstamp.management.wire.MemberEntry;
 import java.util.Collection;
 import java.util.LinkedHashMap;

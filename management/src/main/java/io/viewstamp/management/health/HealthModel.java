@@ -2,12 +2,12 @@ package io.viewstamp.management.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.detector.FailureDetector;
 import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.GroupDirectory;

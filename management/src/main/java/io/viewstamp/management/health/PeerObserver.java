@@ -2,9 +2,9 @@ package io.viewstamp.management.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.Member.State;
+import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.detector.FailureDetector;
 import io.viewstamp.management.gossip.Membership;
 import io.viewstamp.management.health.PeerRecord.ProcessDelays;
@@ -136,7 +136,8 @@ final class PeerObserver {
                 records.remove(node);
             } else if (detector.isWatched(node)) {
                 records.computeIfAbsent(
-                                node, _ -> new PeerRecord(node, entry.getProcessId(), replacementTimeoutNanos, nowNanos))
+                                node,
+                                _ -> new PeerRecord(node, entry.getProcessId(), replacementTimeoutNanos, nowNanos))
                         .setProcessId(entry.getProcessId(), nowNanos);
             }
         }

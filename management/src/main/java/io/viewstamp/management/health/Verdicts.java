@@ -77,7 +77,8 @@ record Verdicts(Map<String, String> nodes, Map<String, Map<String, String>> link
             Set<String> condemnedNodes = findAccusedNodes(index, accusedNodes);
             index.forEach((node, complaints) -> {
                 if (condemnedNodes.contains(node)) {
-                    nodes.put(node, describeFault(complaints.values()) + ", as seen by " + complaints.size() + " nodes");
+                    nodes.put(
+                            node, describeFault(complaints.values()) + ", as seen by " + complaints.size() + " nodes");
                     return;
                 }
                 complaints.forEach((observer, complaint) -> {

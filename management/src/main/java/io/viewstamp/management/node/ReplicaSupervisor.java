@@ -1,12 +1,12 @@
 package io.viewstamp.management.node;
 
-import io.viewstamp.management.Watch;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.LocalReplica;
 import io.viewstamp.management.LocalReplica.Phase;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.StartMode;
+import io.viewstamp.management.Watch;
 import io.viewstamp.management.gossip.GroupDirectory;
 import io.viewstamp.management.gossip.Intents;
 import io.viewstamp.management.placement.LedGroup;

@@ -1,9 +1,9 @@
 package io.viewstamp.management.node;
 
-import java.util.EnumMap;
-import io.viewstamp.management.Watch;
 import io.viewstamp.management.LocalReplica;
 import io.viewstamp.management.LocalReplica.Phase;
+import io.viewstamp.management.Watch;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -28,7 +28,9 @@ final class WatchCounts {
     }
 
     private void addCount(Watch watch, String node, int increment) {
-        countsByWatch.computeIfAbsent(watch, _ -> new TreeMap<>()).merge(node, increment, (count, _) -> count + increment == 0 ? null : count + increment);
+        countsByWatch
+                .computeIfAbsent(watch, _ -> new TreeMap<>())
+                .merge(node, increment, (count, _) -> count + increment == 0 ? null : count + increment);
     }
 
     /** Returns the nodes that the local replicas depend on, each with its most urgent watch. */

@@ -1,6 +1,5 @@
 package io.viewstamp.management.placement;
 
-import io.viewstamp.management.health.HealthModel;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
@@ -10,6 +9,7 @@ import io.viewstamp.management.gossip.GroupDirectory;
 import io.viewstamp.management.gossip.Intents;
 import io.viewstamp.management.gossip.LoadTable.NodeLoad;
 import io.viewstamp.management.gossip.Membership;
+import io.viewstamp.management.health.HealthModel;
 import io.viewstamp.management.wire.MemberEntry;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.viewstamp.management.placement;
 
-import java.util.function.Predicate;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.gossip.LoadTable;
 import io.viewstamp.management.wire.MemberEntry;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Ranks nodes as members of a group: by zone, then by load, then by the distinct peers that they would add. */
 public final class MemberSelector {

@@ -1,8 +1,7 @@
 package io.viewstamp.management.placement;
 
-import io.viewstamp.management.Member.State;
-import java.util.function.ToLongFunction;
 import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.Member.State;
 import io.viewstamp.management.placement.MemberSelector.Candidate;
 import io.viewstamp.management.placement.Step.Claim;
 import io.viewstamp.management.placement.Step.Reason;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,9 @@ final class RepairPlanner {
      * groups with such a member, with target members, or with a backup that is not caught up.
      */
     boolean mayRequireStep(String member) {
-        return !cluster.isActive(member) || cluster.needsReplacement(member) || cluster.health().hasLastingLinkFault(member);
+        return !cluster.isActive(member)
+                || cluster.needsReplacement(member)
+                || cluster.health().hasLastingLinkFault(member);
     }
 
     @Nullable
@@ -193,7 +195,9 @@ final class RepairPlanner {
         List<Candidate> ranked =
                 selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes(), group.getFeatureLevel());
         // A member that still runs is as good as a sick replacement, which would be replaced in turn.
-        if (reason == Reason.REPAIR && cluster.isActive(removed) && cluster.membership().getState(removed) != State.DEAD) {
+        if (reason == Reason.REPAIR
+                && cluster.isActive(removed)
+                && cluster.membership().getState(removed) != State.DEAD) {
             ranked.removeIf(candidate -> !cluster.health().isHealthy(candidate.node(), remaining));
         }
         // Half of what each node will still receive, so that the last repairs can even out the loads.

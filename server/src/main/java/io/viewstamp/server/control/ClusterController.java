@@ -1,9 +1,7 @@
 package io.viewstamp.server.control;
 
-import io.viewstamp.management.ProbeResponse;
-import io.viewstamp.management.ClusterHealth;
-import io.viewstamp.server.api.HealthVerdicts;
 import com.google.protobuf.ByteString;
+import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
@@ -11,6 +9,7 @@ import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
 import io.viewstamp.protocol.ClusterStatus;
@@ -19,6 +18,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.server.api.NodeHealth;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.PeerDisk;

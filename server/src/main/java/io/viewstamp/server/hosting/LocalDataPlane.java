@@ -1,6 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.Request;
@@ -13,6 +12,7 @@ import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.server.api.LocalGroups.LogDigest;
 import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.server.budget.MemoryLedger;

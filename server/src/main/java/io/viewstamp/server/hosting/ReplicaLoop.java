@@ -1,6 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -15,6 +14,7 @@ import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.server.api.LocalReports.ReplicaChange;
 import io.viewstamp.server.capacity.HistoryBudget;
 import io.viewstamp.server.replica.CheckpointResources;

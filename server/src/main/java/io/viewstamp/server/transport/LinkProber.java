@@ -36,9 +36,14 @@ final class LinkProber {
         if (probe.getResponse()) {
             loop.post(
                     transport.getControlLoop(),
-                    () -> transport.getListener().onLinkProbeResponse(node, probe.getSentNanos(), eitherSaturated, probe.getEventsPerSecond()));
+                    () -> transport
+                            .getListener()
+                            .onLinkProbeResponse(
+                                    node, probe.getSentNanos(), eitherSaturated, probe.getEventsPerSecond()));
         } else {
-            send(node, probe.toBuilder().setResponse(true).setSaturated(saturated).setEventsPerSecond(eventsPerSecond));
+            send(
+                    node,
+                    probe.toBuilder().setResponse(true).setSaturated(saturated).setEventsPerSecond(eventsPerSecond));
         }
     }
 

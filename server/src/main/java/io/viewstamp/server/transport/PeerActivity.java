@@ -1,8 +1,8 @@
 package io.viewstamp.server.transport;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What the replica loops tell the failure detector about one node. They write at most once per poll, and otherwise only read. */

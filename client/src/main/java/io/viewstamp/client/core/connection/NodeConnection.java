@@ -162,7 +162,8 @@ public final class NodeConnection {
 
     /** True from a request to connect until the handshake ends or is overdue. */
     public boolean isConnecting(long nowNanos) {
-        return connectRequested || (connection != null && !ready && nowNanos < probeStartNanos + getHandshakeDelayNanos());
+        return connectRequested
+                || (connection != null && !ready && nowNanos < probeStartNanos + getHandshakeDelayNanos());
     }
 
     private long getHandshakeDelayNanos() {

@@ -1,7 +1,7 @@
 package io.viewstamp.server.control.status;
 
-import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.ClusterDirectory;
+import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.LocalReports;

@@ -73,7 +73,8 @@ public final class ScriptedCluster {
         this(createScheduler(), nodeCount, seed, NodeOptions.DEFAULT, LONG_REPLACEMENT_TIMEOUT);
     }
 
-    private ScriptedCluster(Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions, Duration replacementTimeout) {
+    private ScriptedCluster(
+            Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions, Duration replacementTimeout) {
         this.replacementTimeout = replacementTimeout;
         this.scheduler = scheduler;
         this.nodeOptions = nodeOptions;
@@ -161,8 +162,7 @@ public final class ScriptedCluster {
     void addNode(String name, String host, List<String> seedNodes) {
         List<String> seeds =
                 seedNodes.stream().map(SimulatedNetwork::getAddress).toList();
-        NodeIdentity identity = new NodeIdentity(
-                        name, SimulatedNetwork.getAddress(host), "", seeds, replacementTimeout)
+        NodeIdentity identity = new NodeIdentity(name, SimulatedNetwork.getAddress(host), "", seeds, replacementTimeout)
                 .withRemovalTimeout(REMOVAL_TIMEOUT);
         nodes.put(host, new ScriptedNode(this, host, identity, random.split()));
         getNode(host).start();

@@ -4,8 +4,6 @@ import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
 import static io.viewstamp.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletableFuture;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
 import io.viewstamp.server.api.NodeOptions;
@@ -15,10 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One-way and partial link faults that leave every worker a path to a majority. No worker may lose a grant. */
 class LinkFaultTest extends ScriptedFailureTest {
@@ -30,13 +30,42 @@ class LinkFaultTest extends ScriptedFailureTest {
      * their views, so 0 is the primary, and w stands for all workers.
      */
     private static final List<String> FAULTS_OF_THREE = List.of(
-            "0>1", "1>0", "0-1", "0>2", "2>0", "0-2", "1-2", "0>1 0>2", "1>0 2>0", "0-1 0-2", "0>1 2>0", "1>0 1>2",
-            "0>1 2>1", "0>w", "w>0", "0-w", "1>w", "0-w 1-w", "0-w 2-w", "0>1 0>2 0>w", "1>0 2>0 w>0", "0-1 0-w",
-            "0-2 0-w", "0-1 2-w", "0-1 0-2 1-w", "0-1 0-2 2-w");
+            "0>1",
+            "1>0",
+            "0-1",
+            "0>2",
+            "2>0",
+            "0-2",
+            "1-2",
+            "0>1 0>2",
+            "1>0 2>0",
+            "0-1 0-2",
+            "0>1 2>0",
+            "1>0 1>2",
+            "0>1 2>1",
+            "0>w",
+            "w>0",
+            "0-w",
+            "1>w",
+            "0-w 1-w",
+            "0-w 2-w",
+            "0>1 0>2 0>w",
+            "1>0 2>0 w>0",
+            "0-1 0-w",
+            "0-2 0-w",
+            "0-1 2-w",
+            "0-1 0-2 1-w",
+            "0-1 0-2 2-w");
 
     private static final List<String> FAULTS_OF_FIVE = List.of(
-            "0-1 0-2", "0-1 0-2 0-3", "0-2 0-3 0-4", "0>1 0>2 0>3 0>4", "1>0 2>0 3>0 4>0",
-            "0-2 0-3 0-4 1-2 1-3 1-4", "0>2 0>3 0>4 1>2 1>3 1>4", "2>0 3>0 4>0 2>1 3>1 4>1");
+            "0-1 0-2",
+            "0-1 0-2 0-3",
+            "0-2 0-3 0-4",
+            "0>1 0>2 0>3 0>4",
+            "1>0 2>0 3>0 4>0",
+            "0-2 0-3 0-4 1-2 1-3 1-4",
+            "0>2 0>3 0>4 1>2 1>3 1>4",
+            "2>0 3>0 4>0 2>1 3>1 4>1");
 
     private final List<ScriptedClient> workers = new ArrayList<>();
     private final List<String> losses = new ArrayList<>();
@@ -84,8 +113,8 @@ class LinkFaultTest extends ScriptedFailureTest {
 
     private void blockLinks(char source, char target) {
         listHosts(source)
-                .forEach(from ->
-                        listHosts(target).forEach(to -> cluster.network.blockLink(from, to, FAULT_MILLIS * MILLISECOND)));
+                .forEach(from -> listHosts(target)
+                        .forEach(to -> cluster.network.blockLink(from, to, FAULT_MILLIS * MILLISECOND)));
     }
 
     private void injectFault(String fault) {

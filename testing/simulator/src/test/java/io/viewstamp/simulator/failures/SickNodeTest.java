@@ -5,7 +5,6 @@ import static io.viewstamp.simulator.runtime.Scheduler.MILLISECOND;
 import static io.viewstamp.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.MemberStatus;
@@ -13,6 +12,7 @@ import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.ScriptedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,8 @@ class SickNodeTest extends ScriptedFailureTest {
     }
 
     private void startSettledCluster(int nodeCount, NodeOptions options) {
-        cluster = ScriptedCluster.startWithReplacementTimeout(nodeCount, seed, options, Duration.ofMillis(REPLACEMENT_TIMEOUT_MILLIS));
+        cluster = ScriptedCluster.startWithReplacementTimeout(
+                nodeCount, seed, options, Duration.ofMillis(REPLACEMENT_TIMEOUT_MILLIS));
         cluster.runForMillis(15_000);
         connectClient();
         backups = listMembers(primary).stream()
@@ -147,7 +148,8 @@ class SickNodeTest extends ScriptedFailureTest {
         Leadership leadership = confined.becomeLeader();
         runLoad(callers, 18_000, false);
 
-        cluster.getNodeNames().forEach(peer -> cluster.network.delayLink(sickNode, peer, 100 * MILLISECOND, FAULT_NANOS));
+        cluster.getNodeNames()
+                .forEach(peer -> cluster.network.delayLink(sickNode, peer, 100 * MILLISECOND, FAULT_NANOS));
         List<Long> beforeVerdictMillis = runLoad(callers, 1_000, false);
         runLoad(callers, 4_000, false);
         List<Long> afterVerdictMillis = runLoad(callers, 10_000, false);

@@ -94,7 +94,8 @@ class SickNodeTest {
 
     private void waitForVerdictAndReplacement(String expectedReason) {
         Polling.waitUntilAsserted(
-                TIMEOUT, () -> assertThat(getVictimStatus().getSickReason()).isNotEmpty().startsWith(expectedReason));
+                TIMEOUT,
+                () -> assertThat(getVictimStatus().getSickReason()).isNotEmpty().startsWith(expectedReason));
         Polling.waitUntil("the replacement of n1", TIMEOUT, () -> !listMembers().contains("n1"));
     }
 
