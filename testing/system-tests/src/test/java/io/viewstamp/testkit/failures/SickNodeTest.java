@@ -64,7 +64,13 @@ class SickNodeTest {
         Namespace namespace = cluster.getClient().getNamespace(NAMESPACE);
         Session session = namespace.openSession(Duration.ofSeconds(15));
         leadership = session.campaign("owner", "worker");
-        var _ = timer.scheduleAtFixedRate(() -> { var _ = namespace.putAsync("key", "value"); }, 0, 50, TimeUnit.MILLISECONDS);
+        var _ = timer.scheduleAtFixedRate(
+                () -> {
+                    var _ = namespace.putAsync("key", "value");
+                },
+                0,
+                50,
+                TimeUnit.MILLISECONDS);
     }
 
     @AfterEach
