@@ -345,7 +345,7 @@ class ClusterStatus(_message.Message):
     def __init__(self, cluster_id: _Optional[int] = ..., reporting_node: _Optional[str] = ..., balancer_paused: bool = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., catalog: _Optional[_Union[NamespaceStatus, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "http_address", "resources", "feature_level", "busiest_clients")
+    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "http_address", "resources", "feature_level", "busiest_clients", "sick_reason", "faulty_links")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
@@ -359,6 +359,8 @@ class NodeStatus(_message.Message):
     RESOURCES_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
     BUSIEST_CLIENTS_FIELD_NUMBER: _ClassVar[int]
+    SICK_REASON_FIELD_NUMBER: _ClassVar[int]
+    FAULTY_LINKS_FIELD_NUMBER: _ClassVar[int]
     name: str
     address: str
     zone: str
@@ -372,7 +374,17 @@ class NodeStatus(_message.Message):
     resources: _containers.RepeatedCompositeFieldContainer[ResourceUsage]
     feature_level: int
     busiest_clients: _containers.RepeatedCompositeFieldContainer[ClientRate]
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ...) -> None: ...
+    sick_reason: str
+    faulty_links: _containers.RepeatedCompositeFieldContainer[FaultyLink]
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ..., sick_reason: _Optional[str] = ..., faulty_links: _Optional[_Iterable[_Union[FaultyLink, _Mapping]]] = ...) -> None: ...
+
+class FaultyLink(_message.Message):
+    __slots__ = ("peer", "reason")
+    PEER_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    peer: str
+    reason: str
+    def __init__(self, peer: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
 
 class ClientRate(_message.Message):
     __slots__ = ("name", "address", "requests_per_second")
