@@ -260,7 +260,7 @@ func (c *Channel) selectMember(now time.Duration) (member *node, mayWrite bool) 
 	current := c.member
 	isStalled := slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.isStalled(now) })
 	if isStalled {
-		c.selector.demoteMember(current, now)
+		c.selector.findMember(current).demotedUntil = now + stallDemotion
 	}
 	best := c.selector.selectMember(now)
 	if best == nil || best == current {

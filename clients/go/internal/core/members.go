@@ -11,8 +11,10 @@ import (
 
 const (
 	// A paused node accepts a connection but does not finish the handshake, so the next is tried after this delay.
-	connectStagger   = 50 * time.Millisecond
-	demotionDuration = 2 * time.Second
+	connectStagger = 50 * time.Millisecond
+	// For these times, all other members are preferred to one that has stalled, and to a backup that has refused.
+	stallDemotion   = 2 * time.Second
+	refusalDemotion = 5 * time.Second
 )
 
 type member struct {
@@ -53,6 +55,9 @@ func (s *memberSelector) offerRoute(route *wire.Route) {
 		if order > 0 {
 			// A view change explains the earlier refusals.
 			m.avoidedUntil, s.refusalCount = 0, 0
+			if m.name == s.primary {
+				m.demotedUntil = 0
+			}
 		}
 		members = append(members, m)
 	}
@@ -98,15 +103,34 @@ func (s *memberSelector) findMember(n *node) *member {
 	return &member{node: n}
 }
 
-func (s *memberSelector) recordRefusal(n *node, now, minDelay time.Duration) {
+func (s *memberSelector) recordRefusal(n *node, code wire.FailureCode, now, minDelay time.Duration) {
 	m := s.findMember(n)
+	if code == wire.FailureCode_NOT_PRIMARY && m.name != s.primary {
+		m.demotedUntil = now + refusalDemotion
+	}
 	m.avoidedUntil = max(m.avoidedUntil, now+max(minDelay, computeBackoff(s.refusalCount, 5*time.Millisecond, 500*time.Millisecond)))
 	s.refusalCount++
 }
 
-// demoteMember prefers all other members for a while.
-func (s *memberSelector) demoteMember(n *node, now time.Duration) {
-	s.findMember(n).demotedUntil = now + demotionDuration
+// getDemotionEnd returns now for a member that is not demoted.
+func (m *member) getDemotionEnd(now time.Duration) time.Duration {
+	if m.node != nil && m.node.isStopping {
+		return never
+	}
+	return max(now, m.demotedUntil)
+}
+
+// maintainStandby keeps a connection to the member that would follow current, so that a failover needs no handshake.
+func (s *memberSelector) maintainStandby(current *node, now time.Duration) {
+	for _, m := range s.members {
+		if m.node != nil && m.node != current && !m.node.isStopping {
+			m.node.connect(now)
+			m.node.pingIfSilent(now, standbyPingDelay)
+			if m.node.failure == nil {
+				return
+			}
+		}
+	}
 }
 
 func (m *member) isUsable(now time.Duration) bool {
@@ -116,9 +140,9 @@ func (m *member) isUsable(now time.Duration) bool {
 // selectMember returns the most preferred usable member or nil, and starts to connect to a better one.
 func (s *memberSelector) selectMember(now time.Duration) *node {
 	members := s.members
-	if slices.ContainsFunc(members, func(m *member) bool { return m.demotedUntil > now }) {
+	if slices.ContainsFunc(members, func(m *member) bool { return m.getDemotionEnd(now) > now }) {
 		members = slices.Clone(members)
-		slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(max(now, a.demotedUntil), max(now, b.demotedUntil)) })
+		slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(a.getDemotionEnd(now), b.getDemotionEnd(now)) })
 	}
 	mayConnect := true
 	for _, m := range members {

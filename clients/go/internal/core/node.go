@@ -11,7 +11,13 @@ import (
 
 const (
 	idlePingDelay = time.Second
-	pingTimeout   = 3 * time.Second
+	// After streamPingTimeout the streams move to another member, and after pingTimeout the connection is closed.
+	streamPingTimeout = 400 * time.Millisecond
+	pingTimeout       = 3 * time.Second
+	// standbyPingDelay keeps a standby connection open, and reveals its silent failure.
+	standbyPingDelay = 10 * time.Second
+	// restartDelay is the least time before a connection to a node that has stopped.
+	restartDelay  = time.Second
 	unusedTimeout = time.Minute
 	minLateDelay  = 20 * time.Millisecond
 )
@@ -32,6 +38,8 @@ type node struct {
 	pool    *Pool
 	address string
 	isReady bool
+	// The node has sent node_stopping on the current connection.
+	isStopping bool
 	// That of the latest handshake.
 	featureLevel uint32
 	// Why the last connection has ended. nil while it works, and before the first has ended.
@@ -146,14 +154,30 @@ func (n *node) completeHandshake(reply *wire.HelloReply) {
 	}
 }
 
+// checkLiveness runs twice a second while the node is ready, and at each tick while it is stopping.
 func (n *node) checkLiveness() {
-	now := getTime()
-	n.livenessTimer.Reset(idlePingDelay / 2)
+	now, hasUsers := getTime(), false
+	for _, channel := range n.pool.channels {
+		if n.isStopping || n.getPingAge(now) > streamPingTimeout {
+			channel.leaveNode(n, now)
+		} else if channel.member == n {
+			channel.selector.maintainStandby(n, now)
+		}
+		hasUsers = hasUsers || channel.member == n
+	}
+	if n.isStopping {
+		n.livenessTimer.Reset(tickInterval)
+	} else {
+		n.livenessTimer.Reset(idlePingDelay / 2)
+	}
 	switch {
 	case n.getPingAge(now) > pingTimeout:
 		n.fail(newFailure(wire.FailureCode_UNAVAILABLE, "no response within %v", pingTimeout))
 	case len(n.handlers) > 0:
 		n.pingIfSilent(now, idlePingDelay)
+	case n.isStopping && !hasUsers:
+		n.disconnect()
+		n.nextConnectTime = now + restartDelay
 	case now-n.getLastReceiveTime() > unusedTimeout:
 		n.disconnect()
 	}
@@ -164,6 +188,9 @@ func (n *node) dispatchResponses(responses []*wire.Response) {
 	for _, response := range responses {
 		if handler := n.handlers[response.Id]; handler != nil {
 			handler.handleResponse(response)
+		} else if response.GetNodeStopping() != nil {
+			n.isStopping = true
+			n.livenessTimer.Reset(0)
 		} else if response.Id == 0 {
 			for _, channel := range n.pool.channels {
 				channel.onNotice(response)
@@ -179,7 +206,7 @@ func (n *node) disconnect() {
 	if n.livenessTimer != nil {
 		n.livenessTimer.Stop()
 	}
-	n.connection, n.isReady = nil, false
+	n.connection, n.isReady, n.isStopping = nil, false, false
 	clear(n.handlers)
 }
 

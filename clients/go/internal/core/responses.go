@@ -83,7 +83,7 @@ func (c *Channel) handleFailure(call *Call, member *node, refusal *wire.Failure)
 	case isMemberRefusal(code):
 		call.isUnresolved = call.isUnresolved || (code == wire.FailureCode_OUTCOME_UNKNOWN && call.isWrite())
 		c.retryCall(call)
-		c.selector.recordRefusal(member, now, delay)
+		c.selector.recordRefusal(member, code, now, delay)
 		c.offerRoute(refusal.Route)
 	case code == wire.FailureCode_OVERLOADED || code == wire.FailureCode_OUT_OF_ORDER:
 		// No predecessor explains OUT_OF_ORDER for the first write, whose retries would otherwise have no delay.

@@ -18,6 +18,17 @@ func (c *Channel) onNodeChanged(changed *node) {
 	c.scheduleSend()
 }
 
+// leaveNode moves the channel and its streams away from a stopping or silent node, once another member is usable.
+func (c *Channel) leaveNode(n *node, now time.Duration) {
+	if c.selector == nil || !slices.Contains(c.selector.listNodes(), n) {
+		return
+	}
+	if member, _ := c.selectMember(now); member != nil && member != n && !member.isStopping {
+		c.retryCalls(func(call *Call) bool { return call.node == n && call.streamHandler != nil })
+	}
+	c.scheduleSend()
+}
+
 func (c *Channel) onNotice(response *wire.Response) {
 	c.offerRoute(response.GetRouteChange())
 	if entry := response.GetAddressChange(); entry != nil && c.selector != nil {
