@@ -44,15 +44,23 @@ type command struct {
 	Election  string `json:"election"`
 	AfterFile string `json:"after_file"`
 
-	ShardSet             string `json:"shard_set"`
-	ShardCount           int    `json:"shard_count"`
-	Worker               string `json:"worker"`
-	InstanceID           string `json:"instance_id"`
-	Weight               int    `json:"weight"`
-	MaxShards            int    `json:"max_shards"`
-	ReleaseTimeoutMillis int    `json:"release_timeout_ms"`
-	Callback             int    `json:"callback"`
-	Fail                 bool   `json:"fail"`
+	ShardSet                 string `json:"shard_set"`
+	ShardCount               int    `json:"shard_count"`
+	Worker                   string `json:"worker"`
+	InstanceID               string `json:"instance_id"`
+	Weight                   int    `json:"weight"`
+	MaxShards                int    `json:"max_shards"`
+	ReleaseTimeoutMillis     int    `json:"release_timeout_ms"`
+	PreparationTimeoutMillis int    `json:"preparation_timeout_ms"`
+	LeaveTimeoutMillis       *int   `json:"leave_timeout_ms"`
+	KeyHashing               bool   `json:"key_hashing"`
+	Prepare                  bool   `json:"prepare"`
+	Zone                     string `json:"zone"`
+	Version                  string `json:"version"`
+	Shard                    int    `json:"shard"`
+	Load                     string `json:"load"`
+	Callback                 int    `json:"callback"`
+	Fail                     bool   `json:"fail"`
 }
 
 func (c *command) getValue() []byte {

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -33,10 +35,23 @@ func (a *adapter) startJoin(c *command) completion {
 		OnReplaced: func() { a.writeLine(c, "event", object{"type": "replaced"}) },
 	}
 	options := viewstamp.ShardOptions{
-		InstanceID:     c.InstanceID,
-		Weight:         c.Weight,
-		MaxShards:      c.MaxShards,
-		ReleaseTimeout: convertMillis(c.ReleaseTimeoutMillis),
+		InstanceID:         c.InstanceID,
+		Weight:             c.Weight,
+		MaxShards:          c.MaxShards,
+		ReleaseTimeout:     convertMillis(c.ReleaseTimeoutMillis),
+		PreparationTimeout: convertMillis(c.PreparationTimeoutMillis),
+		KeyHashing:         c.KeyHashing,
+		Zone:               c.Zone,
+		Version:            c.Version,
+	}
+	if c.LeaveTimeoutMillis != nil {
+		options.LeaveTimeout = cmp.Or(convertMillis(*c.LeaveTimeoutMillis), -1)
+	}
+	if c.Prepare {
+		listener.OnPrepare = func(_ context.Context, shard int) error {
+			return w.runCallback(object{"type": "prepare", "shard": shard})
+		}
+		listener.OnDiscard = func(shard int) { _ = w.runCallback(object{"type": "discard", "shard": shard}) }
 	}
 	return func() (object, error) {
 		session := getObject[*viewstamp.Session](a, c.Target)
@@ -68,6 +83,14 @@ func (w *worker) finishCallback(c *command) error {
 	}
 	fails.(chan bool) <- c.Fail
 	return nil
+}
+
+func (w *worker) reportLoad(c *command) error {
+	load, err := strconv.ParseFloat(c.Load, 64)
+	if err != nil {
+		return err
+	}
+	return w.membership.Load().ReportLoad(c.Shard, load)
 }
 
 func (w *worker) encodeOwnedShards() (object, error) {
