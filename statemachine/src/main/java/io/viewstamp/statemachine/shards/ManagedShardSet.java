@@ -328,6 +328,9 @@ public final class ManagedShardSet extends ShardSet {
         ShardMember member = getMember(session);
         isAbandoned = members.size() == 1 && (member.hasFailed || (isExpired && member.worker != null));
         member.isExpired = isExpired;
+        if (isExpired && member.worker == null && table.hasFeatureLevel(FeatureLevel.FAILED_LEAVES)) {
+            workers.recordCrash(member);
+        }
         startLeaving(member);
         members.remove(session.id);
         membersBySessionId.remove(session.id);

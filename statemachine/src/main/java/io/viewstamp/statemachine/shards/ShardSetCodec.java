@@ -54,6 +54,9 @@ final class ShardSetCodec {
         if (worker.reservationLimit != null) {
             worker.reservationLimit.encodeState(state);
         }
+        if (worker.crashTimer != null) {
+            state.setCrashTimer(LoggedTimers.encodeTimer(worker.crashTimer));
+        }
         if (worker.process != null) {
             state.setProcess(worker.process);
         }
@@ -160,6 +163,7 @@ final class ShardSetCodec {
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();
         worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));
+        worker.crashTimer = shardSet.table.timers.restoreTimer(state.getCrashTimer(), () -> worker.crashTimer = null);
         if (state.hasReservationTimer()) {
             shardSet.workers.getReservationLimit(worker).restoreState(state);
         }

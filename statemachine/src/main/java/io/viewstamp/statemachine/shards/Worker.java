@@ -102,6 +102,9 @@ public final class Worker {
     @Nullable
     ReservationLimit reservationLimit;
 
+    /** Runs after the session of a replaced member has expired, so that a second such crash shows a loop. */
+    LoggedTimers.@Nullable Timer crashTimer;
+
     boolean isDrained;
     int failureCount;
     WorkerState.Phase phase = WorkerState.Phase.HEALTHY;

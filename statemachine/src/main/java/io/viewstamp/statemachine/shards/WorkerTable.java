@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.WorkerState;
@@ -28,6 +29,12 @@ final class WorkerTable {
 
     private static final ExponentialBackoff BACKOFF_MILLIS = new ExponentialBackoff(1000, 64_000);
     private static final long FAILURE_COUNT_RETENTION_MILLIS = 5 * 60_000;
+
+    /** A process that restarts within its TTL crashes more often than this. */
+    private static final long CRASH_MEMORY_MILLIS = Limits.MAX_CANDIDATE_TTL_MILLIS;
+
+    /** Gives a crash loop a backoff of 16 s at once, which outlasts the next restart. */
+    private static final int MIN_CRASH_LOOP_FAILURE_COUNT = 4;
 
     private record NameKey(ByteString name, long workerId) {
         static final Comparator<NameKey> ORDER = Comparator.comparing(
@@ -178,6 +185,7 @@ final class WorkerTable {
         if (worker.reservationLimit != null) {
             worker.reservationLimit.cancelTimers();
         }
+        table.timers.cancel(worker.crashTimer);
         workers.remove(worker.id);
         workersByInstanceId.remove(worker.instanceId);
         shardSet.assignment.removeWorker(worker);
@@ -197,8 +205,9 @@ final class WorkerTable {
         }
     }
 
-    /** Makes {@code member} the one that is granted the worker's shards. It starts without the failures of others. */
+    /** Makes {@code member} the one that is granted the worker's shards. It starts without the failures of others, except in a crash loop. */
     void attachMember(Worker worker, ShardMember member) {
+        boolean keepsFailures = worker.member != null && worker.crashTimer != null;
         if (worker.member == null && worker.reservationLimit != null) {
             worker.reservationLimit.recordReturn(worker.rejoinTimeoutMillis, member.session.ttlMillis);
         }
@@ -206,7 +215,11 @@ final class WorkerTable {
         linkMember(worker, member);
         table.budget.addBytes(member.settings.getValue().size() - worker.value.size());
         worker.value = member.settings.getValue();
-        clearFailures(worker);
+        if (keepsFailures) {
+            updateAvailability(worker);
+        } else {
+            clearFailures(worker);
+        }
         shardSet.handoffs.markAwaitedShards(worker);
     }
 
@@ -278,6 +291,24 @@ final class WorkerTable {
             enterPhase(worker, WorkerState.Phase.BACKING_OFF);
             updateAvailability(worker);
         }
+    }
+
+    /**
+     * Records that {@code member} has expired after a successor has joined. A worker that is killed and restarted within its
+     * TTL is never absent, and each of its processes would keep the shards unserved for a TTL. So it backs off.
+     */
+    void recordCrash(ShardMember member) {
+        Worker worker = workersByInstanceId.get(member.settings.getInstanceId());
+        if (worker == null || worker.member == null || worker.getMemberId() < member.settings.getId()) {
+            return;
+        }
+        if (worker.crashTimer != null) {
+            worker.failureCount = Math.max(worker.failureCount, MIN_CRASH_LOOP_FAILURE_COUNT);
+            recordFailure(worker);
+            shardSet.preparations.endPreparations(worker.member);
+        }
+        table.timers.cancel(worker.crashTimer);
+        worker.crashTimer = table.timers.start(CRASH_MEMORY_MILLIS, () -> worker.crashTimer = null);
     }
 
     void endPhase(Worker worker) {

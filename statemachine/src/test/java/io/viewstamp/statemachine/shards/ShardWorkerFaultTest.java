@@ -8,6 +8,8 @@ import io.viewstamp.statemachine.TestFleet;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers that cannot start or stop their work. */
 class ShardWorkerFaultTest {
@@ -102,6 +104,29 @@ class ShardWorkerFaultTest {
         stable.crash();
         fleet.runFor(TestFleet.TTL_MILLIS + 1000);
         assertThat(fleet.getTotals().getReservedShardCount()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workerThatIsKilledAndRestartedWithinItsTtlLosesItsShards(boolean prepares) throws IOException {
+        TestFleet.Member process = joinWithRejoinTimeout();
+        List<TestFleet.Member> healthy = fleet.start(2);
+        for (int elapsedMillis = 0; elapsedMillis < 180_000; elapsedMillis += 3000) {
+            process.crash();
+            process = fleet.join(
+                    fleet.createJoin("restarting").setRejoinTimeoutMillis(10_000).setPrepares(prepares));
+            fleet.runFor(3000);
+            fleet.group.restoreBackup();
+            if (elapsedMillis > 3 * TestFleet.TTL_MILLIS) {
+                // A probation lasts until the next expiry, and gives one shard to each of up to two processes.
+                assertThat(healthy.getFirst().grants.size() + healthy.getLast().grants.size())
+                        .as("served shards after %d ms", elapsedMillis)
+                        .isGreaterThanOrEqualTo(10);
+            }
+        }
+
+        fleet.runFor(160_000);
+        assertThat(fleet.getLoads()).containsExactly(4, 4, 4);
     }
 
     @Test

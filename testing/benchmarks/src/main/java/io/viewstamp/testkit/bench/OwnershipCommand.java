@@ -153,7 +153,7 @@ final class OwnershipCommand implements Callable<Integer> {
                                 logDirectory.resolve("agent.log"))) {
             WorkerLauncher launcher = new WorkerLauncher(
                     helix ? WorkerKind.HELIX : shardsJoin ? WorkerKind.JOIN : WorkerKind.JAVA,
-                    options.createWorkload(),
+                    options.createWorkload(earlierBuild == null),
                     cluster.getEndpoints(),
                     cores.generatorCores(),
                     earlierBuild,

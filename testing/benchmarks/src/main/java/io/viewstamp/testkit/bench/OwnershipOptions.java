@@ -40,6 +40,9 @@ final class OwnershipOptions {
     @Option(names = "--zipf", paramLabel = "S", description = "The exponent of the shards' loads. Default: 0.55.")
     private double zipfExponent = 0.55;
 
+    @Option(names = "--no-loads", description = "The workers report no loads. Implied by --release-from.")
+    private boolean noLoads;
+
     @Option(names = "--seed", paramLabel = "S", description = "Decides which shards are busy. Default: 1.")
     private long seed = 1;
 
@@ -74,7 +77,7 @@ final class OwnershipOptions {
     @Option(
             names = "--quiet-time",
             paramLabel = "D",
-            description = "A phase ends once all shards are served and none has moved for this long. Default: 10s.")
+            description = "A phase ends once all shards are served and none has moved for this long. Default: 25s.")
     private @Nullable Duration quietTime;
 
     @Option(
@@ -101,14 +104,14 @@ final class OwnershipOptions {
         listPhases();
     }
 
-    OwnershipWorkload createWorkload() {
+    OwnershipWorkload createWorkload(boolean supportsLoads) {
         return new OwnershipWorkload(
                 getShardCount(),
                 (int) ttl.toMillis(),
                 (int) getShardWarmUp().toMillis(),
                 (int) checkpointInterval.toMillis(),
                 zipfExponent,
-                seed);
+                seed, supportsLoads && !noLoads);
     }
 
     List<Phase> listPhases() {
@@ -140,7 +143,7 @@ final class OwnershipOptions {
     }
 
     Duration getQuietTime() {
-        return choose(quietTime, Duration.ofSeconds(10), Duration.ofSeconds(1));
+        return choose(quietTime, Duration.ofSeconds(25), Duration.ofSeconds(1));
     }
 
     private int getShardCount() {

@@ -73,6 +73,7 @@ public final class JavaWorker {
                     .getOwnership(shard)
                     .filter(grant -> grant.getToken() == token)
                     .ifPresent(grant -> application.acquire(shard, token, grant::getDeadlineNanos));
+            application.getReportedLoad(shard).ifPresent(load -> joined.join().reportLoad(shard, load));
         }
 
         @Override

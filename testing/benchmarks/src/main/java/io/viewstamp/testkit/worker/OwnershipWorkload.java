@@ -10,9 +10,10 @@ import java.util.Random;
  *
  * @param warmUpMillis how long a worker needs to load a shard's state
  * @param checkpointIntervalMillis the mean time between the checkpoints of a shard with the mean load
+ * @param reportsLoads the workers report the load of each shard that they acquire
  */
 public record OwnershipWorkload(
-        int shardCount, int ttlMillis, int warmUpMillis, int checkpointIntervalMillis, double zipfExponent, long seed) {
+        int shardCount, int ttlMillis, int warmUpMillis, int checkpointIntervalMillis, double zipfExponent, long seed, boolean reportsLoads) {
     public static final String NAMESPACE = "ownership";
 
     /** Returns the load of each shard. The mean is 1, and the seed decides which shards are busy. */

@@ -7,6 +7,7 @@ import io.viewstamp.testkit.load.ReportingProcess;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -68,6 +69,11 @@ public final class ShardApplication implements AutoCloseable {
         }
         schedule(this::reportCounts, 0);
         schedule(this::recordOpenGrants, random.nextLong(RECORD_INTERVAL_MILLIS));
+    }
+
+    /** Returns the load that the worker reports for {@code shard}; empty if it reports none. */
+    public OptionalDouble getReportedLoad(int shard) {
+        return workload.reportsLoads() ? OptionalDouble.of(loads[shard]) : OptionalDouble.empty();
     }
 
     public CheckpointStore getStore() {

@@ -59,7 +59,10 @@ public final class SupervisedWorker {
     private void handleEvent(JsonNode event) {
         int shard = event.path("shard").asInt();
         switch (event.path("event").asText()) {
-            case "acquired" -> application.acquire(shard, event.path("token").asLong(), pauses.createDeadline());
+            case "acquired" -> {
+ application.acquire(shard, event.path("token").asLong(), pauses.createDeadline());
+ application.getReportedLoad(shard).ifPresent(load -> sendLoad(shard, load));
+ }
             case "release" ->
                 application
                         .release(shard, event.path("reason").asText().equals("handoff"))
@@ -74,5 +77,9 @@ public final class SupervisedWorker {
 
     private static void sendEvent(String name, int shard) {
         System.out.println("{\"event\": \"" + name + "\", \"shard\": " + shard + "}");
+    }
+
+    private static void sendLoad(int shard, double load) {
+        System.out.println("{\"event\": \"load\", \"shard\": " + shard + ", \"load\": " + load + "}");
     }
 }

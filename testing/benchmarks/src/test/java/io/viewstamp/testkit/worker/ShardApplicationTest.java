@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs two workers on a service with planted defects, and expects that their records expose each defect. */
 class ShardApplicationTest {
     /** The checkpoint interval is so long that a worker writes only when it releases. */
-    private static final OwnershipWorkload WORKLOAD = new OwnershipWorkload(1, 2000, 0, Integer.MAX_VALUE, 0, 1);
+    private static final OwnershipWorkload WORKLOAD = new OwnershipWorkload(1, 2000, 0, Integer.MAX_VALUE, 0, 1, false);
 
     private final OneShardService service = new OneShardService();
     private final List<ShardApplication> workers = new ArrayList<>();
