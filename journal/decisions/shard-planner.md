@@ -54,7 +54,15 @@ The state cannot tell this from several live workers with one name, but the prim
 It delays the share of a live worker with a shared name by up to a third of the TTL. Free shards still go to such workers. Giving them only to the latest would put a whole cold start on one worker.
 
 **Reservations.** `shards join` leaves in order when its command crashes, so each failed start got a new rejoin timeout, and the set vanished with its last worker. A leave now says whether the application has failed.
-Treating every short membership as a failure needs no protocol change, but breaks the promise of a reservation for two quick deploys. A process that is killed in a loop reports nothing, and is not covered.
+Treating every short membership as a failure needs no protocol change, but breaks the promise of a reservation for two quick deploys. A process that is killed in a loop reports nothing, and was not covered at first.
+
+**Kills.** There are two loops. If the restart takes longer than the TTL, the session expires, and an expiry now counts as a failure. The set learns of it a TTL late, so it has its own timer, a TTL longer than that for reported failures.
+One longer timer for both failed the test that a late failure gets a whole reservation. If the restart is faster, each process takes over from a dead one, the worker is never absent, and no reservation is involved:
+the shards were unserved for a TTL, served for one lifetime, and so on for ever. A second expiry of a replaced member within 60 s now starts a backoff of 16 s, which a further takeover does not clear, and ends the successor's preparations.
+Each probation still tries one or two shards.
+
+**Returning workers.** A worker that had half of the shards got them all back after eight others had joined, and balancing then took most away again. It now gets back its share.
+The first version checked the share shard by shard, and failed the test in which all workers lose their sessions: a worker used up its share on shards that it had only borrowed during the failure. The shards are now chosen at once, its own first.
 
 ## Cost
 
@@ -74,7 +82,20 @@ None of these needs another entry type, condition or scheduling rule. Only the f
 | Zones and versions | Two strings of the join, in `WorkerView` | Zones filter the receivers of standbys. Versions extend `JoinWindow`. |
 | A limit on moves in flight | A setting in `SetView` | Count the views with a release request or a preparation, in `updateShard`. |
 
-## Open: the cost of a view change
+## The cost of a view change
 
-A new primary builds its planner in one step. In process, on a busy machine, a view change took 254-276 ms of CPU for 65,536 shards and 20,000 workers, against 20-33 ms at
+At first a new primary built its planner in one step. In process, on a busy machine, a view change took 254-276 ms of CPU for 65,536 shards and 20,000 workers, against 20-33 ms at
 feature level 3, and 13-18 ms with 100 workers. That can cause a further view change. `SetFollower.restoreSet` and `WorkerOrder.updateRanks` each handle all workers at once, and need bounded steps.
+
+A round now passes 2,048 workers or 8,192 shards, and a call ranks 4,096 workers. The times are of the planner's steps alone, on a machine with a load of about 70 on 32 cores, where 100 workers took 34-46 ms.
+
+| Version | Steps | Longest step, ms | Total, ms |
+|---|---|---|---|
+| Bounded steps, and ranks with copied keys | 16 | 39-50; 25-34 in a second run | 308-376; 197-219 |
+| A hash index of members, no group for a name with one worker, half the round | 25 | 11-30 | 160-322 |
+
+The noise is as large as the second change. A profile showed cache misses and no single hot spot, except for the tree of members, with 23%. Each shard visits its worker's objects three times, in the order of shards and so at random.
+The loop is no longer blocked, but **no grant is decided until the model is complete**. Two ways remain untried: passing shards in the order of their workers, and keeping a model on the backups, at three times its memory.
+
+**Memory** is not at the target of 200 bytes per shard. With 100 workers and without compact object headers, a replica has about 280 and the planner 113. About 115 of the replica's are the shard's name as a string, with its entries in the map of all elections and in the session's tree.
+Removing those changes the order in which a session's elections are visited, which replay depends on. Loads add 18 bytes on the primary, only in sets that report them.

@@ -113,13 +113,15 @@ class ShardWorkerFaultTest {
         List<TestFleet.Member> healthy = fleet.start(2);
         for (int elapsedMillis = 0; elapsedMillis < 180_000; elapsedMillis += 3000) {
             process.crash();
-            process = fleet.join(
-                    fleet.createJoin("restarting").setRejoinTimeoutMillis(10_000).setPrepares(prepares));
+            process = fleet.join(fleet.createJoin("restarting")
+                    .setRejoinTimeoutMillis(10_000)
+                    .setPrepares(prepares));
             fleet.runFor(3000);
             fleet.group.restoreBackup();
             if (elapsedMillis > 3 * TestFleet.TTL_MILLIS) {
                 // A probation lasts until the next expiry, and gives one shard to each of up to two processes.
-                assertThat(healthy.getFirst().grants.size() + healthy.getLast().grants.size())
+                assertThat(healthy.getFirst().grants.size()
+                                + healthy.getLast().grants.size())
                         .as("served shards after %d ms", elapsedMillis)
                         .isGreaterThanOrEqualTo(10);
             }

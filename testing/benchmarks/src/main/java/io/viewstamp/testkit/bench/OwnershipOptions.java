@@ -111,7 +111,8 @@ final class OwnershipOptions {
                 (int) getShardWarmUp().toMillis(),
                 (int) checkpointInterval.toMillis(),
                 zipfExponent,
-                seed, supportsLoads && !noLoads);
+                seed,
+                supportsLoads && !noLoads);
     }
 
     List<Phase> listPhases() {

@@ -13,7 +13,13 @@ import java.util.Random;
  * @param reportsLoads the workers report the load of each shard that they acquire
  */
 public record OwnershipWorkload(
-        int shardCount, int ttlMillis, int warmUpMillis, int checkpointIntervalMillis, double zipfExponent, long seed, boolean reportsLoads) {
+        int shardCount,
+        int ttlMillis,
+        int warmUpMillis,
+        int checkpointIntervalMillis,
+        double zipfExponent,
+        long seed,
+        boolean reportsLoads) {
     public static final String NAMESPACE = "ownership";
 
     /** Returns the load of each shard. The mean is 1, and the seed decides which shards are busy. */

@@ -60,9 +60,9 @@ public final class SupervisedWorker {
         int shard = event.path("shard").asInt();
         switch (event.path("event").asText()) {
             case "acquired" -> {
- application.acquire(shard, event.path("token").asLong(), pauses.createDeadline());
- application.getReportedLoad(shard).ifPresent(load -> sendLoad(shard, load));
- }
+                application.acquire(shard, event.path("token").asLong(), pauses.createDeadline());
+                application.getReportedLoad(shard).ifPresent(load -> sendLoad(shard, load));
+            }
             case "release" ->
                 application
                         .release(shard, event.path("reason").asText().equals("handoff"))
