@@ -48,6 +48,16 @@ The property test draws 2 to 24 workers, 10 to 59 shards each, an exponent from 
 
 ## Cost and limits
 
+In process, on a machine with a load of about 60 on 32 cores, for 65,536 shards with Zipf 0.55 and 20% of noise:
+
+| Workers | CPU per sweep, every 5 s | Longest step | Moves | Ratio |
+|---|---|---|---|---|
+| 600 | 17-33 ms | 2-9 ms | 1,036 at once, 71 more in 90 s | 1.80, then 1.11-1.19 |
+| 20,000 | 215-324 ms | 13-18 ms; 41 in the first round of moves | 17,324 at once, 3,113 more in 90 s | 2.80, then 1.22-1.34 |
+
+The first version computed the shares with streams over the workers' views, in the same call as the sweep and the moves, and had steps of 40 to 132 ms.
+
+- With three shards per worker, the shards are too coarse for 1.15, and noise keeps moving some.
 - A lasting overload is tolerated for 20 s, and for up to 320 s on a worker that has oscillated. The shards of a failed worker go to their standbys whatever the load, and are balanced after that delay.
 - Under alternating loads the placement freezes in some state, not in the best one for their mean. One run ended at 3.3.
 - Until its first sweep, a new primary places free shards by count.

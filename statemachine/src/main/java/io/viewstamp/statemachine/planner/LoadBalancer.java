@@ -43,7 +43,7 @@ final class LoadBalancer {
     /** Bounds one call. A unit is about the time to sort one shard. */
     private static final int MAX_WORK_PER_CALL = 32_768;
 
-    private static final int WORK_PER_QUERY = 8;
+    private static final int WORK_PER_QUERY = 64;
 
     private static final Comparator<PlannedWorker> BY_DESCENDING_WEIGHT =
             Comparator.comparingInt(PlannedWorker::getWeight).reversed();

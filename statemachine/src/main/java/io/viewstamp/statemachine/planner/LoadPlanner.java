@@ -9,6 +9,9 @@ final class LoadPlanner {
     /** The first move for load follows the first report by at least this, so that it rests on more than one. */
     private static final long INITIAL_DELAY_MILLIS = 5000;
 
+    /** Older shares are computed again before a review, because a join window has deferred it. */
+    private static final long MAX_SHARES_AGE_MILLIS = 500;
+
     final ShardLoads reports;
     private final Placement placement;
     private final LoadBalancer balancer;
@@ -16,7 +19,12 @@ final class LoadPlanner {
     /** From the last sweep; null until the reports are complete. */
     private @Nullable LoadShares shares;
 
-    private long sweepMillis;
+    private long sharesMillis;
+    private boolean areSharesDue;
+
+    /** The present call has swept or computed the shares. Each takes milliseconds in a large set, and gets its own call. */
+    private boolean hasWorked;
+
     private boolean isReviewDue;
 
     /** When the first review after the set's switch from counts to loads is due; {@link SetPlanner#NEVER} after it. */
@@ -41,23 +49,26 @@ final class LoadPlanner {
         reports.recordLoad(index, load, shardCount, nowMillis);
     }
 
-    /** Continues the sweep that is due, if any. */
+    /** Computes the shares after a sweep, or else continues the sweep that is due, if any. */
     void updateLoads(long nowMillis, boolean hasMembers) {
-        if (reports.tryFinishSweep(nowMillis, hasMembers)) {
+        hasWorked = areSharesDue || nowMillis >= reports.getNextSweepMillis();
+        if (areSharesDue) {
             shares = hasLoads() && reports.isComplete() ? new LoadShares(placement) : null;
-            sweepMillis = nowMillis;
+            sharesMillis = nowMillis;
+            areSharesDue = false;
             isReviewDue = true;
+        } else {
+            areSharesDue = reports.tryFinishSweep(nowMillis, hasMembers);
         }
     }
 
     /** Makes about {@code maxMoveCount} moves at most. Returns true if no further one is due before the next sweep. */
     boolean tryFinishMoves(int maxMoveCount, long nowMillis) {
-        if (shares == null || reports.isSweeping()) {
-            return !reports.isSweeping();
+        if (shares == null || hasWorked) {
+            return !hasWorked;
         }
         if (isReviewDue) {
-            // If a join window has deferred this review, the workers have changed since the sweep.
-            shares = sweepMillis == nowMillis ? shares : new LoadShares(placement);
+            shares = nowMillis - sharesMillis <= MAX_SHARES_AGE_MILLIS ? shares : new LoadShares(placement);
             boolean isInitial = nowMillis >= initialReviewMillis;
             initialReviewMillis = isInitial ? SetPlanner.NEVER : initialReviewMillis;
             balancer.reviewWorkers(shares, isInitial, nowMillis);

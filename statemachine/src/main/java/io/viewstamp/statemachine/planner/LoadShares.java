@@ -5,111 +5,123 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparators;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * The share of the load that each present worker should have, at one moment. A worker that cannot get down to its share
  * because of one shard or of pins, or up to it because it receives nothing, is left out of the mean of the others.
+ *
+ * <p>The passes over all workers and shards read only those two objects, because cache misses dominate their time.
  */
 final class LoadShares {
     private static final int MAX_ITERATIONS = 16;
 
     /** The workers that own shards or may receive some. */
-    final List<PlannedWorker> workers;
+    final List<PlannedWorker> workers = new ArrayList<>();
 
     /** The shards whose load alone exceeds the share of their worker. */
     final BitSet oversizedIndexes = new BitSet();
 
+    /** Of the workers and shards that count in the mean. */
+    private long includedLoad;
+
+    private long includedWeight;
     private double loadPerWeight;
     private double maxRatio;
 
-    /** The load besides the pinned shards on the workers whose pinned shards exceed their share. */
-    private long excludedMovableLoad;
-
     /** Takes time linear in the shards and workers of {@code placement}. */
     LoadShares(Placement placement) {
-        workers = placement.order.getWorkers().stream()
-                .filter(worker -> worker.isAtLeast(Availability.STUCK))
-                .toList();
-        for (PlannedWorker worker : workers) {
+        List<PlannedWorker> restrictedWorkers = new ArrayList<>();
+        for (PlannedWorker worker : placement.order.getWorkers()) {
             worker.heaviestShardLoad = 0;
             worker.fixedLoad = 0;
+            worker.countsInMean = worker.isAtLeast(Availability.STUCK);
+            if (worker.countsInMean) {
+                workers.add(worker);
+                includedLoad += worker.getLoad();
+                includedWeight += worker.getWeight();
+                if (!mayGrow(worker) || !worker.targetedIndexes.isEmpty()) {
+                    restrictedWorkers.add(worker);
+                }
+            }
         }
         for (PlannedShard shard : placement.shards) {
             PlannedWorker worker = shard.assignee;
             if (worker != null && shard.moveSource == null) {
                 worker.heaviestShardLoad = Math.max(worker.heaviestShardLoad, shard.load);
-                worker.fixedLoad += shard.isFixed() ? shard.load : 0;
+                worker.fixedLoad += ShardTiers.isFixedTier(shard.tier) ? shard.load : 0;
             }
         }
-        excludeOversizedShards(placement, excludeRestrictedWorkers());
+        updateMean();
+        excludeRestrictedWorkers(restrictedWorkers);
+        if (workers.stream().anyMatch(this::hasOversizedShard)) {
+            excludeOversizedShards(placement);
+        }
         for (PlannedWorker worker : workers) {
-            if (!hasOversizedShard(worker)) {
+            if (hasOversizedShard(worker)) {
+                worker.shards.forEachIndex(
+                        index -> oversizedIndexes.set(index, placement.shards.get(index).load > getShare(worker)));
+            } else {
                 maxRatio = Math.max(maxRatio, getRatio(worker));
-                continue;
             }
-            worker.shards.forEachIndex(
-                    index -> oversizedIndexes.set(index, placement.shards.get(index).load > getShare(worker)));
         }
     }
 
-    /** Sets the mean without the workers that pins keep above it or limits below it, and returns the other workers. */
-    private List<PlannedWorker> excludeRestrictedWorkers() {
-        List<PlannedWorker> included = workers;
-        for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
-            loadPerWeight = divideLoad(sumMovableLoad(included), sumWeights(included));
-            List<PlannedWorker> remaining =
-                    included.stream().filter(this::canReachShare).toList();
-            if (remaining.size() == included.size() || remaining.isEmpty()) {
-                break;
-            }
-            for (PlannedWorker worker : included) {
-                excludedMovableLoad += worker.fixedLoad > getShare(worker) ? worker.getLoad() - worker.fixedLoad : 0;
-            }
-            included = remaining;
-        }
-        return included;
+    private static boolean mayGrow(PlannedWorker worker) {
+        return worker.acceptsMoves() && worker.hasCapacity();
     }
 
-    private boolean canReachShare(PlannedWorker worker) {
-        boolean mayGrow = worker.acceptsMoves() && worker.hasCapacity();
-        return worker.fixedLoad <= getShare(worker) && (mayGrow || worker.getLoad() >= getShare(worker));
+    /** Leaves out the workers that pins keep above their share, or limits below it. Each exclusion changes the shares. */
+    private void excludeRestrictedWorkers(List<PlannedWorker> restrictedWorkers) {
+        long formerWeight = -1;
+        for (int iteration = 0; iteration < MAX_ITERATIONS && includedWeight != formerWeight; iteration++) {
+            formerWeight = includedWeight;
+            for (PlannedWorker worker : restrictedWorkers) {
+                if (!worker.countsInMean || worker.getWeight() == includedWeight) {
+                    continue;
+                }
+                if (worker.fixedLoad > getShare(worker)) {
+                    excludeWorker(worker, worker.fixedLoad);
+                } else if (worker.getLoad() < getShare(worker) && !mayGrow(worker)) {
+                    excludeWorker(worker, worker.getLoad());
+                }
+            }
+            updateMean();
+        }
+    }
+
+    private void excludeWorker(PlannedWorker worker, long keptLoad) {
+        worker.countsInMean = false;
+        includedLoad -= keptLoad;
+        includedWeight -= worker.getWeight();
     }
 
     /** Leaves out each shard that exceeds the share of the largest remaining worker, with that worker, wherever it is now. */
-    private void excludeOversizedShards(Placement placement, List<PlannedWorker> included) {
-        long remainingLoad = sumMovableLoad(included);
-        long remainingWeight = sumWeights(included);
-        loadPerWeight = divideLoad(remainingLoad, remainingWeight);
-        if (included.stream().noneMatch(this::hasOversizedShard)) {
-            return;
+    private void excludeOversizedShards(Placement placement) {
+        IntArrayList shardLoads = new IntArrayList(placement.shards.size());
+        for (PlannedShard shard : placement.shards) {
+            if (shard.assignee != null && shard.assignee.countsInMean) {
+                shardLoads.add(shard.load);
+            }
         }
-        IntArrayList shardLoads = new IntArrayList();
-        included.forEach(
-                worker -> worker.shards.forEachIndex(index -> shardLoads.add(placement.shards.get(index).load)));
+        int[] workerWeights = workers.stream()
+                .filter(worker -> worker.countsInMean)
+                .mapToInt(PlannedWorker::getWeight)
+                .toArray();
         IntPriorityQueue loads = new IntHeapPriorityQueue(shardLoads, IntComparators.OPPOSITE_COMPARATOR);
-        IntPriorityQueue weights = new IntHeapPriorityQueue(
-                included.stream().mapToInt(PlannedWorker::getWeight).toArray(), IntComparators.OPPOSITE_COMPARATOR);
+        IntPriorityQueue weights = new IntHeapPriorityQueue(workerWeights, IntComparators.OPPOSITE_COMPARATOR);
         while (weights.size() > 1 && !loads.isEmpty() && loads.firstInt() > loadPerWeight * weights.firstInt()) {
-            remainingLoad -= loads.dequeueInt();
-            remainingWeight -= weights.dequeueInt();
-            loadPerWeight = divideLoad(remainingLoad, remainingWeight);
+            includedLoad -= loads.dequeueInt();
+            includedWeight -= weights.dequeueInt();
+            updateMean();
         }
     }
 
-    /** Returns the load of {@code included}, plus what the other workers can give to them. */
-    private long sumMovableLoad(List<PlannedWorker> included) {
-        return included.stream().mapToLong(PlannedWorker::getLoad).sum() + excludedMovableLoad;
-    }
-
-    private static long sumWeights(List<PlannedWorker> included) {
-        return included.stream().mapToLong(PlannedWorker::getWeight).sum();
-    }
-
-    /** The result is positive, so that every ratio is finite. */
-    private static double divideLoad(long load, long weight) {
-        return (double) Math.max(load, 1) / Math.max(weight, 1);
+    /** The mean is positive, so that every ratio is finite. */
+    private void updateMean() {
+        loadPerWeight = (double) Math.max(includedLoad, 1) / Math.max(includedWeight, 1);
     }
 
     double getShare(PlannedWorker worker) {

@@ -109,10 +109,10 @@ final class Placement {
         totalWeight += getSharedWeight(view) - getSharedWeight(worker.view);
         if (view.capacity().acceptedShardCount() == worker.getIndexLimit()) {
             WorkerOrder.invalidate(worker);
-            worker.view = view;
+            worker.setView(view);
         } else {
             order.removeWorker(worker);
-            worker.view = view;
+            worker.setView(view);
             order.addWorker(worker);
         }
     }

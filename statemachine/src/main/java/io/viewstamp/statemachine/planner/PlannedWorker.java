@@ -37,6 +37,10 @@ final class PlannedWorker {
 
     int heaviestShardLoad;
     long fixedLoad;
+    boolean countsInMean;
+
+    /** That of the view, which is two cache misses away. */
+    private int weight;
 
     /** Set by {@link DuplicateWorkers}. */
     boolean isBalancingDeferred;
@@ -52,6 +56,7 @@ final class PlannedWorker {
 
     PlannedWorker(WorkerView view, WorkerOrder order) {
         this.view = view;
+        this.weight = view.capacity().weight();
         this.order = order;
     }
 
@@ -65,7 +70,13 @@ final class PlannedWorker {
     }
 
     int getWeight() {
-        return view.capacity().weight();
+        return weight;
+    }
+
+    /** Only for {@link Placement}. */
+    void setView(WorkerView newView) {
+        view = newView;
+        weight = newView.capacity().weight();
     }
 
     int getLoadInOtherSets() {

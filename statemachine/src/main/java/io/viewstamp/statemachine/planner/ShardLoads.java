@@ -100,11 +100,6 @@ final class ShardLoads {
         return true;
     }
 
-    /** Returns true between the steps of a sweep, while only a part of the placement has the new loads. */
-    boolean isSweeping() {
-        return sweepIndex != NO_SWEEP;
-    }
-
     private void startSweep(long nowMillis) {
         sweepIndex = 0;
         if (nowMillis - lastReportMillis > SET_TIMEOUT_MILLIS) {

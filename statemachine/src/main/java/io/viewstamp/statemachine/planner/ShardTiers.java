@@ -38,6 +38,10 @@ final class ShardTiers {
         return kind + (shard.isSettled() ? 1 : 0);
     }
 
+    static boolean isFixedTier(int tier) {
+        return tier >= MOVED;
+    }
+
     void add(PlannedShard shard) {
         shard.tier = (byte) computeTier(shard);
         CharArrayList indexes = tiers[shard.tier];
