@@ -1,5 +1,6 @@
 package io.viewstamp.replication;
 
+import java.util.function.Consumer;
 import static io.viewstamp.replication.Invariants.requireAtMost;
 
 import io.viewstamp.collections.LongDeque;
@@ -42,7 +43,7 @@ final class ReplicaLog {
 
     byte[] getEntry(long opNumber) {
         return opNumber <= getPackedOpNumber()
-                ? packedEntries.get(opNumber)
+                ? packedEntries.getOriginal(opNumber)
                 : recentEntries.get(Math.toIntExact(opNumber - getPackedOpNumber() - 1));
     }
 
@@ -79,9 +80,18 @@ final class ReplicaLog {
 
     /** Packs the entries up to {@code opNumber}, which can then no longer be truncated. */
     void packThrough(long opNumber) {
+        moveToPacked(opNumber, packedEntries::addLast);
+    }
+
+    /** As {@link #packThrough}, without a copy. For a stored log, whose arrays are in the old generation already. */
+    void packByReferenceThrough(long opNumber) {
+        moveToPacked(opNumber, packedEntries::addLastByReference);
+    }
+
+    private void moveToPacked(long opNumber, Consumer<byte[]> adder) {
         if (opNumber > getPackedOpNumber()) {
             List<byte[]> entries = recentEntries.subList(0, (int) (opNumber - getPackedOpNumber()));
-            entries.forEach(packedEntries::addLast);
+            entries.forEach(adder);
             entries.clear();
         }
     }

@@ -42,6 +42,7 @@ final class ReplicaState {
         stored.entries().forEach(log::append);
         durableOpNumber = log.getOpNumber();
         commitThrough(stored.commitNumber());
+        log.packByReferenceThrough(commitNumber);
     }
 
     long getOpNumber() {

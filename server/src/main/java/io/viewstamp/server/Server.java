@@ -37,6 +37,9 @@ public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
+    /** The write-ahead log is not in the page cache, and a disk reaches its bandwidth only with several reads at once. */
+    private static final int OPENING_THREAD_COUNT = 4;
+
     /** Covers a hand-over; only a disk that does not return makes a stop take longer. */
     private static final long STOP_TIMEOUT_SECONDS = 20;
 
@@ -58,7 +61,7 @@ public final class Server implements AutoCloseable {
                 runtime.createExecutor("checkpoint", 1),
                 runtime::getNanoTime,
                 runtime.createRandom(),
-                LockSupport::parkNanos);
+                LockSupport::parkNanos, runtime.createExecutor("opening", OPENING_THREAD_COUNT));
         StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
         node = new Node(
                 options.identity(),

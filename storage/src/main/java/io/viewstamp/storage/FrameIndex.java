@@ -1,5 +1,6 @@
 package io.viewstamp.storage;
 
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,41 +20,49 @@ final class FrameIndex {
 
     record Frame(FrameHeader header, String fileName, long position) {}
 
-    FrameIndex(DataDirectory directory, List<String> fileNames, Manifest manifest) throws IOException {
+    /** @param isComplete the file has its full size, and every block is readable */
+    private record Segment(String fileName, List<Frame> frames, boolean isComplete) {}
+
+    FrameIndex(DataDirectory directory, List<String> fileNames, Manifest manifest, Executor executor) throws IOException {
         this.manifest = manifest;
-        for (String name : fileNames) {
-            if (SegmentPool.isSegmentOfRun(name, manifest.runNumber())) {
-                try (DataFile file = directory.openForReading(name)) {
-                    scanSegment(name, file);
-                }
+        List<String> segmentNames = fileNames.stream()
+                .filter(name -> SegmentPool.isSegmentOfRun(name, manifest.runNumber()))
+                .toList();
+        List<Segment> segments = ParallelReads.readAll(executor, segmentNames, name -> {
+            try (DataFile file = directory.openForReading(name)) {
+                return scanSegment(name, file);
+            }
+        });
+        for (Segment segment : segments) {
+            frames.addAll(segment.frames());
+            if (segment.isComplete()) {
+                completeFiles.add(segment.fileName());
             }
         }
         frames.sort(Comparator.comparingLong(frame -> frame.header.sequence()));
     }
 
-    private void scanSegment(String name, DataFile file) throws IOException {
+    private Segment scanSegment(String name, DataFile file) throws IOException {
         long sizeBytes = file.getSizeBytes();
-        if (sizeBytes == manifest.segmentSizeBytes()) {
-            completeFiles.add(name);
-        }
+        boolean isComplete = sizeBytes == manifest.segmentSizeBytes();
+        List<Frame> segmentFrames = new ArrayList<>();
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, 256 << 10));
         for (long position = 0; position < sizeBytes; position += buffer.capacity()) {
             int length = (int) Math.min(buffer.capacity(), sizeBytes - position);
             boolean readable = file.tryRead(position, buffer.array(), 0, length);
-            if (!readable) {
-                // An unreadable frame must not be mistaken for a torn tail.
-                completeFiles.remove(name);
-            }
+            // An unreadable frame must not be mistaken for a torn tail.
+            isComplete &= readable;
             for (int offset = 0; offset <= length - FrameHeader.SIZE_BYTES; offset += manifest.blockSizeBytes()) {
                 if (!readable && !file.tryRead(position + offset, buffer.array(), offset, FrameHeader.SIZE_BYTES)) {
                     continue;
                 }
                 FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
                 if (header != null && header.sequence() >= manifest.firstFrameSequence()) {
-                    frames.add(new Frame(header, name, position + offset));
-                }
-            }
-        }
+                    segmentFrames.add(new Frame(header, name, position + offset));
+}
+}
+}
+return new Segment(name, segmentFrames, isComplete);
     }
 
     List<Frame> getFrames() {

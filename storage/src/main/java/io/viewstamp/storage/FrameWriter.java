@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter implements Closeable {
     static final long FIRST_FRAME_SEQUENCE = 1;
 
+    /** Bounds the open files during the start of a run. */
+    private static final int MAX_UNSYNCED_FILE_COUNT = 64;
+
     private final StorageOptions options;
     private final SegmentPool pool;
     private final long runId;
@@ -27,6 +30,13 @@ final class FrameWriter implements Closeable {
     private final Deque<Segment> segments = new ArrayDeque<>();
 
     private @Nullable DataFile file;
+
+    /** No replay reads the first frames of a run before {@link #finishStart}, so they need no sync of their own. */
+    private boolean isStarting = true;
+
+    /** The segments that the start has filled. */
+    private final Deque<DataFile> unsyncedFiles = new ArrayDeque<>();
+
     private int filePosition;
     private long frameSequence = FIRST_FRAME_SEQUENCE;
     private int firstRecordOffset = FrameHeader.NONE;
@@ -118,7 +128,7 @@ final class FrameWriter implements Closeable {
         }
     }
 
-    /** Writes and syncs the buffered bytes. */
+    /** Writes the buffered bytes and, once the run has started, syncs them. */
     void syncFrame() throws IOException {
         int payloadSizeBytes = frame.position() - FrameHeader.SIZE_BYTES;
         int frameSizeBytes = Math.ceilDiv(frame.position(), options.blockSizeBytes()) * options.blockSizeBytes();
@@ -131,8 +141,11 @@ final class FrameWriter implements Closeable {
                 .encode(bytes);
         DataFile output = Objects.requireNonNull(file);
         output.write(filePosition, bytes, 0, frameSizeBytes);
-        output.sync();
-        listener.onFrameSynced(frameSequence++);
+        if (!isStarting) {
+            output.sync();
+            listener.onFrameSynced(frameSequence);
+        }
+        frameSequence++;
         filePosition += frameSizeBytes;
         if (fillsSegment) {
             openSegment(nextSegmentNumber);
@@ -145,8 +158,31 @@ final class FrameWriter implements Closeable {
         return segmentIndex > 0 || filePosition >= options.segmentSizeBytes() / 2;
     }
 
+    /** Writes the buffered bytes, and syncs every frame so far. From now on, each frame is synced and reported. */
+    void finishStart() throws IOException {
+        syncFrame();
+        syncFilledSegments();
+        Objects.requireNonNull(file).sync();
+        isStarting = false;
+    }
+
+    private void syncFilledSegments() throws IOException {
+        while (!unsyncedFiles.isEmpty()) {
+            try (DataFile filled = unsyncedFiles.remove()) {
+                filled.sync();
+            }
+        }
+    }
+
     private void openSegment(int segmentNumber) throws IOException {
-        close();
+        if (isStarting && file != null) {
+            unsyncedFiles.add(file);
+            file = null;
+            if (unsyncedFiles.size() == MAX_UNSYNCED_FILE_COUNT) {
+                syncFilledSegments();
+            }
+        }
+        closeFile();
         file = pool.openSegment(segmentNumber);
         filePosition = 0;
         segmentIndex++;
@@ -162,6 +198,14 @@ final class FrameWriter implements Closeable {
 
     @Override
     public void close() throws IOException {
+        try (Closeable _ = this::closeFile) {
+            while (!unsyncedFiles.isEmpty()) {
+                unsyncedFiles.remove().close();
+            }
+        }
+    }
+
+    private void closeFile() throws IOException {
         if (file != null) {
             file.close();
             file = null;

@@ -1,5 +1,7 @@
 package io.viewstamp.storage;
 
+import java.util.Objects;
+import java.util.concurrent.Executor;
 import io.viewstamp.storage.FrameIndex.Frame;
 import io.viewstamp.storage.StoredGroup.Condition;
 import io.viewstamp.storage.WatermarkStore.Watermark;
@@ -26,6 +28,7 @@ final class Recovery {
 
     private final StorageOptions options;
     private final DataDirectory directory;
+    private final Executor executor;
     private final List<String> fileNames;
     private final SortedMap<Long, ReplayedGroup> replayedGroups = new TreeMap<>();
     private final List<WalRecord.Rewrite> groups = new ArrayList<>();
@@ -42,7 +45,8 @@ final class Recovery {
 
     private final Set<Long> previouslyCurrentGroupIds = new TreeSet<>();
 
-    private Recovery(StorageOptions options, DataDirectory directory) throws IOException {
+    private Recovery(StorageOptions options, DataDirectory directory, Executor executor) throws IOException {
+ this.executor = executor;
         this.options = options;
         this.directory = directory;
         fileNames = directory.listFiles();
@@ -53,7 +57,7 @@ final class Recovery {
             throws IOException {
         // A killed process may have renamed the manifest without syncing it; nothing may be deleted on that basis.
         environment.directory().sync();
-        Recovery recovery = new Recovery(options, environment.directory());
+        Recovery recovery = new Recovery(options, environment.directory(), environment.openingExecutor());
         recovery.recover(environment.watermarkStore(), confirmedPosition);
         return recovery;
     }
@@ -104,14 +108,19 @@ final class Recovery {
             LOG.error("{} is older than {}, which this node has already synced", directory, watermark);
             stale = true;
         }
-        for (ReplayedGroup group : replayedGroups.values()) {
-            boolean wasCurrent = group.isCurrent();
+        Set<Long> currentGroupIds = new TreeSet<>();
+        replayedGroups.forEach((groupId, group) -> {
+            if (group.isCurrent()) {
+                currentGroupIds.add(groupId);
+            }
             group.applyVerdict(verdict);
-            verifyCheckpoint(group);
+        });
+        verifyCheckpoints();
+        for (ReplayedGroup group : replayedGroups.values()) {
             WalRecord.Rewrite rewrite = group.createRewrite();
             if (rewrite != null) {
                 groups.add(rewrite);
-                if (wasCurrent && rewrite.condition() == Condition.UNVERIFIED) {
+                if (currentGroupIds.contains(rewrite.groupId()) && rewrite.condition() == Condition.UNVERIFIED) {
                     previouslyCurrentGroupIds.add(rewrite.groupId());
                 }
             }
@@ -141,7 +150,7 @@ final class Recovery {
     }
 
     private Condition replayRun(Manifest manifest, @Nullable Watermark watermark) throws IOException {
-        FrameIndex index = new FrameIndex(directory, fileNames, manifest);
+        FrameIndex index = new FrameIndex(directory, fileNames, manifest, executor);
         // Only the last frame can be torn.
         long syncedSequence = Math.max(manifest.durableFrameSequence(), index.getLastSequence() - 1);
         // A watermark that is behind a synced frame is itself an old copy, and proves nothing.
@@ -227,22 +236,33 @@ final class Recovery {
         }
     }
 
-    private void verifyCheckpoint(ReplayedGroup group) throws IOException {
-        CheckpointFile file = group.createCheckpointFile();
-        if (file == null) {
-            return;
+    private void verifyCheckpoints() throws IOException {
+        List<CheckpointFile> files = replayedGroups.values().stream()
+                .map(ReplayedGroup::createCheckpointFile)
+                .filter(Objects::nonNull)
+                .toList();
+        List<Boolean> verdicts = ParallelReads.readAll(
+                executor,
+                files,
+                file -> obsoleteFiles.contains(file.getName()) && CheckpointFormat.verifyFile(directory, file));
+        for (int index = 0; index < files.size(); index++) {
+            CheckpointFile file = files.get(index);
+            if (verdicts.get(index)) {
+                checkpoints.put(file.getGroupId(), file);
+                obsoleteFiles.remove(file.getName());
+            } else {
+                discardCheckpoint(file);
+            }
         }
+    }
+
+    private void discardCheckpoint(CheckpointFile file) throws IOException {
         boolean exists = obsoleteFiles.contains(file.getName());
-        if (exists && CheckpointFormat.verifyFile(directory, file)) {
-            checkpoints.put(file.getGroupId(), file);
-            obsoleteFiles.remove(file.getName());
-            return;
-        }
         LOG.error("{} in {} is {}", file, directory, exists ? "damaged" : "missing");
         if (exists) {
             directory.preserveDamaged(file.getName());
         }
-        group.discardState();
+        Objects.requireNonNull(replayedGroups.get(file.getGroupId())).discardState();
     }
 
     /** Frees the segments of interrupted starts, whose names the new run may need. */

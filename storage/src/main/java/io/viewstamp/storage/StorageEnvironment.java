@@ -6,13 +6,14 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * What a {@link Storage} needs from the process. Each executor runs its tasks one at a time, in order, and never
+ * What a {@link Storage} needs from the process. The first two executors run their tasks one at a time, in order, and never
  * within {@code execute}.
  *
  * @param walExecutor writes and syncs the WAL
  * @param backgroundExecutor reads and writes checkpoints, and prepares and reclaims WAL segments
  * @param random used only while the storage is being opened; seeded differently in each process
  * @param nanoSleeper blocks the WAL executor for up to the given time
+ * @param openingExecutor reads files while the storage is being opened, concurrently or within {@code execute}
  */
 public record StorageEnvironment(
         DataDirectory directory,
@@ -21,9 +22,9 @@ public record StorageEnvironment(
         Executor backgroundExecutor,
         LongSupplier nanoClock,
         RandomGenerator random,
-        LongConsumer nanoSleeper) {
+        LongConsumer nanoSleeper, Executor openingExecutor) {
 
-    /** An environment in which no sync waits for more records. */
+    /** An environment in which no sync waits for more records, and the opening uses only its caller's thread. */
     public StorageEnvironment(
             DataDirectory directory,
             WatermarkStore watermarkStore,
@@ -31,11 +32,11 @@ public record StorageEnvironment(
             Executor backgroundExecutor,
             LongSupplier nanoClock,
             RandomGenerator random) {
-        this(directory, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, _ -> {});
+        this(directory, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, _ -> {}, Runnable::run);
     }
 
     StorageEnvironment withDirectory(DataDirectory replacement) {
         return new StorageEnvironment(
-                replacement, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, nanoSleeper);
+                replacement, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, nanoSleeper, openingExecutor);
     }
 }

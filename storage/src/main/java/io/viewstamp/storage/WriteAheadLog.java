@@ -41,7 +41,7 @@ final class WriteAheadLog implements Closeable {
     private final SyncMarker syncMarker;
     private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
-    private boolean started;
+    
     private boolean hasReplicas;
     private long encodedWriteSequence;
     private long durableWriteSequence;
@@ -84,11 +84,11 @@ final class WriteAheadLog implements Closeable {
         for (WalRecord record : records) {
             writeRecord(record, RecordCodec.estimateSizeBytes(record));
         }
-        writer.syncFrame();
-        environment.watermarkStore().prepare(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
+        writer.finishStart();
+ environment.watermarkStore().prepare(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
         createManifest().writeTo(environment.directory());
         environment.watermarkStore().activatePrepared();
-        started = true;
+        
     }
 
     /** Queues a record and returns its write sequence. {@code onDurable} runs on the WAL executor. */
@@ -200,7 +200,7 @@ final class WriteAheadLog implements Closeable {
 
     /** The watermark advances first: nothing may depend on a frame that a restart would truncate. */
     private void onFrameSynced(long frameSequence) throws IOException {
-        if (!started || !tasks.advanceWatermark(frameSequence)) {
+        if (!tasks.advanceWatermark(frameSequence)) {
             return;
         }
         if (options.trustDisk()) {
