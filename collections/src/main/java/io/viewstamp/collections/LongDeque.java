@@ -10,6 +10,10 @@ import java.util.Objects;
 public final class LongDeque {
     private static final int PAGE_SHIFT = 8;
     private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
+
+    /** Of the page at index 0 until it is full, because most deques of a node with many groups stay nearly empty. */
+    private static final int SMALL_PAGE_LENGTH = 16;
+
     private static final int MIN_SLOT_COUNT = 2;
 
     /** The length is a power of two, and a page's slot is its number modulo that length. Null until first used. */
@@ -45,11 +49,14 @@ public final class LongDeque {
 
     public void set(long index, long value) {
         int slot = getSlot(index);
-        if (!isWritable[slot]) {
-            pages[slot] = pages[slot] == null ? new long[PAGE_LENGTH] : pages[slot].clone();
+        int position = (int) index & (PAGE_LENGTH - 1);
+        if (!isWritable[slot] || position >= pages[slot].length) {
+            long[] page = pages[slot] == null ? new long[0] : pages[slot];
+            int length = index >= 0 && index < SMALL_PAGE_LENGTH ? SMALL_PAGE_LENGTH : PAGE_LENGTH;
+            pages[slot] = Arrays.copyOf(page, Math.max(page.length, length));
             isWritable[slot] = true;
         }
-        pages[slot][(int) index & (PAGE_LENGTH - 1)] = value;
+        pages[slot][position] = value;
     }
 
     public void addLast(long value) {

@@ -18,6 +18,9 @@ public final class PackedDeque {
     /** Stands for a chunk that only referenced elements cover. */
     private static final byte[] UNALLOCATED = {};
 
+    /** Of the first chunk until it is full, because most deques of a node with many groups stay nearly empty. */
+    private static final int SMALL_CHUNK_BYTES = 512;
+
     /** The start offset of each element, followed by the end offset of the last. Offsets count from the creation. */
     private final LongDeque offsets;
 
@@ -102,11 +105,15 @@ public final class PackedDeque {
         int position = (int) (offset % CHUNK_BYTES);
         for (int copiedBytes = 0; copiedBytes < element.length; position = 0) {
             if (chunkIndex == chunks.size()) {
-                chunks.add(ChunkPool.acquireChunk());
-            } else if (chunks.get(chunkIndex).length == 0) {
-                chunks.set(chunkIndex, ChunkPool.acquireChunk());
+                chunks.add(UNALLOCATED);
             }
             int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
+            byte[] chunk = chunks.get(chunkIndex);
+            if (chunk.length < position + length) {
+                byte[] larger = offset + element.length <= SMALL_CHUNK_BYTES ? new byte[SMALL_CHUNK_BYTES] : ChunkPool.acquireChunk();
+                System.arraycopy(chunk, 0, larger, 0, chunk.length);
+                chunks.set(chunkIndex, larger);
+            }
             System.arraycopy(element, copiedBytes, chunks.get(chunkIndex++), position, length);
             copiedBytes += length;
         }

@@ -45,6 +45,6 @@ public interface ReplicaController {
     /** The ids of the replicas that no longer exist, and then current reports. */
     record Changes(List<Long> removedGroupIds, List<LocalReplica> replicas) {}
 
-    /** Passes the replicas that may have changed since the previous call to {@code callback}, later. */
+    /** Passes the replicas that may have changed since an earlier call to {@code callback}, later. Some may follow in a later call. */
     void collectChanges(Consumer<Changes> callback);
 }

@@ -1,5 +1,6 @@
 package io.viewstamp.server.api;
 
+import java.util.Set;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
@@ -16,7 +17,10 @@ public interface LocalReports {
     /** Collects a current report of every local replica, tombstones included. */
     void collectReports(Consumer<List<HostedReplica>> callback);
 
-    /** Collects the reports that may have changed since the previous call. Only the manager may call it. */
+    /** Collects those of {@code groupIds} only. */
+    void collectReports(Set<Long> groupIds, Consumer<List<HostedReplica>> callback);
+
+    /** Collects a limited number of the reports that may have changed since an earlier call. Only the manager may call it. */
     void collectChanges(Consumer<List<ReplicaChange>> callback);
 
     /** Collects the replicas that {@link LocalGroups#setGroupAside} has kept. */

@@ -97,6 +97,9 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     /** True from an event until {@link #describeChange}. */
     private boolean isReportOutdated;
 
+    /** A description that is still valid, because the group has had no event or tick since. */
+    private @Nullable HostedReplica cachedDescription;
+
     /** Counts messages and requests for a flush. Except for a checkpoint, each effect of a tick is one of them. */
     private int outputCount;
 
@@ -108,7 +111,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         this.peers = resources.peers();
         this.resources = resources;
         this.historyShare = resources.historyBudget().createShare();
-        this.ticks = resources.ticks().addEntry(this::tick);
+        this.ticks = resources.ticks().addEntry(this::tick, this::hasClients);
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, resources.durability(), this::onDurable);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
@@ -416,6 +419,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     }
 
     private void markReportOutdated() {
+        cachedDescription = null;
         if (!isReportOutdated) {
             isReportOutdated = true;
             owner.onReportOutdated(this);
@@ -572,11 +576,23 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                         requests.getRequestCount());
     }
 
-    /** As {@link #describe}, but also null after the deletion. The next event calls {@link GroupOwner#onReportOutdated}. */
+    /** As {@link #describe}, but also null after the deletion. The next event or tick calls {@link GroupOwner#onReportOutdated}. */
     @Nullable
     HostedReplica describeChange() {
         isReportOutdated = false;
-        return deleted ? null : describe();
+        return deleted ? null : describeWithCache();
+    }
+
+    /** As {@link #describe}. Of a sleeping group, only the remaining time of a lock wait changes. */
+    @Nullable
+    HostedReplica describeWithCache() {
+        HostedReplica description = cachedDescription == null ? describe() : cachedDescription;
+        cachedDescription = description == null || ticks.isAwake() || description.info().hasLockWait() ? null : description;
+        return description;
+    }
+
+    boolean hasClients() {
+        return requests.hasCallers();
     }
 
     @Override

@@ -364,6 +364,11 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void collectReports(Set<Long> groupIds, Consumer<List<HostedReplica>> callback) {
+        collectFromLoops(loop -> loop.describeReplicas(groupIds), HostedReplica::groupId, callback);
+    }
+
+    @Override
     public void collectChanges(Consumer<List<ReplicaChange>> callback) {
         collectFromLoops(ReplicaLoop::describeChangedReplicas, ReplicaChange::groupId, callback);
     }

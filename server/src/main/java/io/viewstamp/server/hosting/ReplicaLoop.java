@@ -1,5 +1,7 @@
 package io.viewstamp.server.hosting;
 
+import java.util.Collection;
+import java.util.ArrayDeque;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -50,6 +52,7 @@ public final class ReplicaLoop implements GroupOwner {
     private static final int TICKS_PER_KEEPALIVE = 50;
     private static final long UNKNOWN_GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MAX_UNKNOWN_GROUP_COUNT = 1024;
+    private static final int MAX_CHANGES_PER_COLLECTION = 1024;
     private static final long MAX_PENDING_STORAGE_BYTES = 128L * 1024 * 1024;
 
     private final Loop loop;
@@ -67,8 +70,9 @@ public final class ReplicaLoop implements GroupOwner {
 
     private final RouteNotifier routeNotifier = new RouteNotifier();
     private final StallMeter stallMeter = new StallMeter();
+    private final GroupNotifier notifier = new GroupNotifier();
     private final Set<HostedGroup> renewingGroups = new LinkedHashSet<>();
-    private final List<HostedGroup> outdatedGroups = new ArrayList<>();
+    private final ArrayDeque<HostedGroup> outdatedGroups = new ArrayDeque<>();
 
     private long tickCount;
     private long backlogEvidenceNanos;
@@ -240,7 +244,16 @@ public final class ReplicaLoop implements GroupOwner {
     List<HostedReplica> describeReplicas() {
         reported = true;
         return groups.values().stream()
-                .map(HostedGroup::describe)
+                .map(HostedGroup::describeWithCache)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    List<HostedReplica> describeReplicas(Collection<Long> groupIds) {
+        return groupIds.stream()
+                .map(this::findGroup)
+                .filter(Objects::nonNull)
+                .map(HostedGroup::describeWithCache)
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -250,13 +263,14 @@ public final class ReplicaLoop implements GroupOwner {
         outdatedGroups.add(group);
     }
 
-    /** Describes the replicas that have had an event or a tick since the previous call. */
+    /** Describes the next replicas that have had an event or a tick since their last description. */
     List<ReplicaChange> describeChangedReplicas() {
-        List<HostedGroup> changedGroups = List.copyOf(outdatedGroups);
-        outdatedGroups.clear();
-        return changedGroups.stream()
-                .map(group -> new ReplicaChange(group.getGroupId(), group.describeChange()))
-                .toList();
+        List<ReplicaChange> changes = new ArrayList<>();
+        for (int count = Math.min(outdatedGroups.size(), MAX_CHANGES_PER_COLLECTION); count > 0; count--) {
+            HostedGroup group = outdatedGroups.remove();
+            changes.add(new ReplicaChange(group.getGroupId(), group.describeChange()));
+        }
+        return changes;
     }
 
     /** A loop without groups still owns connections, so its stall must be reported too. */
@@ -304,7 +318,8 @@ public final class ReplicaLoop implements GroupOwner {
         if (context.ledger().isAnyMemberShort(context.options().namespace().getMinHistoryBytes())) {
             wakeAllGroups();
         }
-        if (context.observer().shouldVerifySleepingGroups()) {
+        notifier.notifyNextGroups();
+ if (context.observer().shouldVerifySleepingGroups() && !notifier.hasPendingEvents()) {
 
             groups.values().forEach(HostedGroup::verifySleep);
         }
@@ -373,7 +388,7 @@ public final class ReplicaLoop implements GroupOwner {
 
     void setSlowDiskNodes(Set<String> nodes) {
         peers.setSlowDiskNodes(nodes);
-        groups.values().forEach(HostedGroup::onReachabilityChanged);
+        notifier.notifyGroups(groups.values(), GroupNotifier.REACHABILITY_CHANGE);
     }
 
     void setHealth(HealthVerdicts verdicts) {
@@ -384,12 +399,12 @@ public final class ReplicaLoop implements GroupOwner {
 
     void setReachable(String node, boolean reachable) {
         if (peers.setReachable(node, reachable)) {
-            groups.values().forEach(HostedGroup::onReachabilityChanged);
+            notifier.notifyGroups(groups.values(), GroupNotifier.REACHABILITY_CHANGE);
         }
     }
 
     public void onPeerConnected(String node) {
-        groups.values().forEach(group -> group.onPeerConnected(node));
+        notifier.notifyGroups(groups.values(), new GroupNotifier.Connection(node));
     }
 
     public void onMessage(String sender, long groupId, Envelope envelope) {

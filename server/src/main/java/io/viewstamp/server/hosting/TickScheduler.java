@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import java.util.function.BooleanSupplier;
 import io.viewstamp.server.serving.TickClock;
 import java.util.ArrayDeque;
 import java.util.TreeSet;
@@ -13,10 +14,10 @@ import java.util.function.LongSupplier;
  */
 final class TickScheduler {
     /**
-     * Bounds the time for which ticks occupy the loop when a failure or a restart wakes every group. The groups then take
-     * turns, and their protocol timeouts lengthen with the queue.
+     * Bounds the ticks, and so the retransmissions, when a failure or a restart wakes every group. The groups without
+     * clients then take turns, and their protocol timeouts lengthen with the queue.
      */
-    static final int MAX_TICKS_PER_PASS = 1024;
+    private static final int MAX_BACKGROUND_TICKS_PER_PASS = 256;
 
     /** Covers the rounding of a delay to milliseconds. */
     private static final long ROUNDING_MILLIS = 1;
@@ -28,21 +29,27 @@ final class TickScheduler {
     final class Entry {
         private final long id = ++lastEntryId;
         private final LongSupplier tick;
+        private final BooleanSupplier hasClients;
         private boolean isAwake;
         private boolean isCancelled;
         private boolean hasDeadline;
         private long deadlineNanos;
 
-        private Entry(LongSupplier tick) {
+        private Entry(LongSupplier tick, BooleanSupplier hasClients) {
+ this.hasClients = hasClients;
             this.tick = tick;
         }
 
         void wake() {
             if (!isAwake && !isCancelled) {
                 isAwake = true;
-                awakeEntries.add(this);
-            }
-        }
+                (hasClients.getAsBoolean() ? foregroundEntries : backgroundEntries).add(this);
+}
+}
+
+ boolean isAwake() {
+ return isAwake;
+}
 
         /** Returns true if the group sleeps, and its deadline is not within the rounding error of {@code nowNanos}. */
         boolean isSleeping(long nowNanos) {
@@ -78,7 +85,10 @@ final class TickScheduler {
         }
     }
 
-    private final ArrayDeque<Entry> awakeEntries = new ArrayDeque<>();
+    // The groups that are awake, with and without clients.
+    private final ArrayDeque<Entry> foregroundEntries = new ArrayDeque<>();
+    private final ArrayDeque<Entry> backgroundEntries = new ArrayDeque<>();
+
     private final TreeSet<Entry> entriesByDeadline = new TreeSet<>((first, second) -> Long.signum(
             first.deadlineNanos == second.deadlineNanos
                     ? first.id - second.id
@@ -90,8 +100,8 @@ final class TickScheduler {
      *
      * @param tick runs a tick, and returns the milliseconds until the next one is needed, or {@link Long#MAX_VALUE}
      */
-    Entry addEntry(LongSupplier tick) {
-        return new Entry(tick);
+    Entry addEntry(LongSupplier tick, BooleanSupplier hasClients) {
+ return new Entry(tick, hasClients);
     }
 
     /** Runs at most one tick of each group that is awake or has reached its deadline. */
@@ -101,8 +111,14 @@ final class TickScheduler {
             due.clearDeadline();
             due.wake();
         }
-        for (int count = Math.min(awakeEntries.size(), MAX_TICKS_PER_PASS); count > 0; count--) {
-            Entry entry = awakeEntries.remove();
+        int backgroundCount = Math.min(backgroundEntries.size(), MAX_BACKGROUND_TICKS_PER_PASS);
+        runTicks(foregroundEntries, foregroundEntries.size(), nowNanos);
+        runTicks(backgroundEntries, backgroundCount, nowNanos);
+    }
+
+    private static void runTicks(ArrayDeque<Entry> entries, int count, long nowNanos) {
+        for (int index = 0; index < count; index++) {
+            Entry entry = entries.remove();
             if (!entry.isCancelled) {
                 entry.runTick(nowNanos);
             }

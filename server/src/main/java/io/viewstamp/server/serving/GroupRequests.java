@@ -262,6 +262,10 @@ public final class GroupRequests implements CallerListener {
         return !(priorityRequests.isEmpty() && reads.isEmpty() && writes.isEmpty());
     }
 
+    public boolean hasCallers() {
+        return !callers.isEmpty();
+    }
+
     /** Dispatches the queued requests that can proceed or have waited too long. */
     public void resume() {
         // The wait counts from the loss of the primary, and not from the first request after it.

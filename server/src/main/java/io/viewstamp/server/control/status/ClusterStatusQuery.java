@@ -110,19 +110,20 @@ public final class ClusterStatusQuery {
                     .setGossipEntries(context.directory().encodeGossipDifferences(request.getGossipSummary()));
         }
         CompletableFuture<List<HostedReplica>> reports = new CompletableFuture<>();
-        localReports.collectReports(reports::complete);
+        Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
+        if (groupIds.isEmpty()) {
+            localReports.collectReports(reports::complete);
+        } else {
+            localReports.collectReports(groupIds, reports::complete);
+        }
         return reports.thenCombine(stored, (replicas, _) -> {
             reply.setHttpAddress(context.identity().httpAddress())
                     .addAllResources(localReports.getLedger().describeResources());
-            Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
+            
             if (groupIds.isEmpty()) {
                 reply.addAllBusiestClients(localReports.getBusiestClients());
             }
-            for (HostedReplica replica : replicas) {
-                if (groupIds.isEmpty() || groupIds.contains(replica.groupId())) {
-                    reply.addReplicas(describeReplica(replica));
-                }
-            }
+            replicas.forEach(replica -> reply.addReplicas(describeReplica(replica)));
             for (long groupId : request.getGroupIdsList()) {
                 GroupDescriptor descriptor = context.directory().findDescriptor(groupId);
                 if (descriptor != null) {

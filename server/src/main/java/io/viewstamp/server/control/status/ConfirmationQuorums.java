@@ -1,5 +1,6 @@
 package io.viewstamp.server.control.status;
 
+import java.util.IdentityHashMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.server.api.DataPlane;
@@ -143,7 +144,7 @@ final class ConfirmationQuorums {
 
     /** Returns the unconfirmed groups for which the replies suffice. */
     List<Long> listGroupsWithQuorum() {
-        Map<Quorum, Boolean> verdicts = new HashMap<>();
+        IdentityHashMap<Quorum, Boolean> verdicts = new IdentityHashMap<>();
         return quorumsByGroupId.entrySet().stream()
                 .filter(entry -> verdicts.computeIfAbsent(entry.getValue(), this::isReached))
                 .map(Map.Entry::getKey)

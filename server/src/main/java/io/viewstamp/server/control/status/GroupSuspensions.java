@@ -46,6 +46,9 @@ public final class GroupSuspensions {
 
     private static final int MAX_NODES_PER_POLL = 8;
 
+    /** A node must describe this many well within the timeout of a call. The replies of a quorum confirm all groups. */
+    private static final int MAX_GROUPS_PER_POLL = 1024;
+
     private final ControlContext context;
     private final DataPlane dataPlane;
     private final Function<List<Long>, CompletableFuture<List<Long>>> catalogConfirmer;
@@ -186,12 +189,14 @@ public final class GroupSuspensions {
         nodes.addAll(others.subList(0, Math.min(others.size(), maxNonMemberCount)));
         nodes.remove(context.identity().name());
         nodes.stream().filter(node -> !polledNodes.contains(node)).forEach(this::pollNode);
-        context.scheduler().schedule(POLL_INTERVAL_MILLIS, () -> pollNodes(MAX_NODES_PER_POLL));
+        // Each poll visits every unconfirmed group, so the interval grows with their number.
+        long intervalMillis = POLL_INTERVAL_MILLIS * Math.ceilDiv(unconfirmedGroupIds.size(), 2 * MAX_GROUPS_PER_POLL);
+        context.scheduler().schedule(intervalMillis, () -> pollNodes(MAX_NODES_PER_POLL));
     }
 
     private void pollCatalog() {
-        List<Long> groupIds = unconfirmedGroupIds.stream()
-                .filter(groupId -> !ControlPlane.isCatalogGroup(groupId))
+        List<Long> groupIds = sampleUnconfirmedGroups().stream()
+.filter(groupId -> !ControlPlane.isCatalogGroup(groupId))
                 .toList();
         if (groupIds.isEmpty()) {
             return;
@@ -211,8 +216,9 @@ public final class GroupSuspensions {
     private void pollNode(String node) {
         polledNodes.add(node);
         long pollNumber = ++pollCount;
-        Survey.Builder request = Survey.newBuilder().addAllGroupIds(unconfirmedGroupIds);
-        unconfirmedGroupIds.stream()
+        List<Long> groupIds = sampleUnconfirmedGroups();
+ Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
+ groupIds.stream()
                 .filter(groupId -> !quorums.hasFrozenNodes(groupId))
                 .forEach(request::addUnfrozenGroupIds);
         context.scheduler()
@@ -234,6 +240,15 @@ public final class GroupSuspensions {
                             }
                         },
                         _ -> polledNodes.remove(node));
+    }
+
+    private List<Long> sampleUnconfirmedGroups() {
+        List<Long> groupIds = new ArrayList<>(unconfirmedGroupIds);
+        if (groupIds.size() <= MAX_GROUPS_PER_POLL) {
+            return groupIds;
+        }
+        Collections.shuffle(groupIds, context.scheduler().getRandom());
+        return groupIds.subList(0, MAX_GROUPS_PER_POLL);
     }
 
     private List<Long> selectUnconfirmedGroups(List<Long> groupIds) {
