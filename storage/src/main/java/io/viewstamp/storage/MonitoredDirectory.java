@@ -1,5 +1,7 @@
 package io.viewstamp.storage;
 
+import java.util.Collection;
+import java.util.NavigableMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -21,10 +23,15 @@ final class MonitoredDirectory implements DataDirectory {
     /** Covers a frame header, the fixed part of a manifest, and the seal of a checkpoint. */
     private static final int SAMPLE_SIZE_BYTES = 64;
 
+    private static final int MAX_CHECKPOINTS_PER_VERIFICATION = 1024;
+
     private static final Sample EMPTY_SAMPLE = new Sample(0, new byte[0], 0);
 
     private final DataDirectory directory;
-    private final Map<String, TrackedFile> filesByName = new ConcurrentSkipListMap<>();
+    private final NavigableMap<String, TrackedFile> filesByName = new ConcurrentSkipListMap<>();
+
+    /** The checkpoint after which the next verification continues. */
+    private volatile String lastVerifiedCheckpoint = CheckpointFile.NAME_PREFIX;
 
     /** The file holds {@code bytes} at {@code position}, and has at least {@code minFileSizeBytes}. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -58,9 +65,26 @@ final class MonitoredDirectory implements DataDirectory {
         }
     }
 
-    /** Throws {@link FileChangedException} if a tracked file is not as this process left it. */
+    /**
+     * Throws {@link FileChangedException} if a tracked file is not as this process left it. If there are very many
+     * checkpoints, each call covers the next part of them.
+     */
     void verifyFiles() throws IOException {
-        for (Map.Entry<String, TrackedFile> entry : filesByName.entrySet()) {
+        String endOfCheckpoints = CheckpointFile.NAME_PREFIX + Character.MAX_VALUE;
+        List<Map.Entry<String, TrackedFile>> checkpoints =
+                filesByName.subMap(lastVerifiedCheckpoint, false, endOfCheckpoints, false).entrySet().stream()
+                        .limit(MAX_CHECKPOINTS_PER_VERIFICATION)
+                        .toList();
+        lastVerifiedCheckpoint = checkpoints.size() < MAX_CHECKPOINTS_PER_VERIFICATION
+                ? CheckpointFile.NAME_PREFIX
+                : checkpoints.getLast().getKey();
+        verifyFiles(filesByName.headMap(CheckpointFile.NAME_PREFIX).entrySet());
+        verifyFiles(checkpoints);
+        verifyFiles(filesByName.tailMap(endOfCheckpoints).entrySet());
+    }
+
+    private void verifyFiles(Collection<Map.Entry<String, TrackedFile>> entries) throws IOException {
+        for (Map.Entry<String, TrackedFile> entry : entries) {
             try {
                 verifyFile(entry.getKey(), entry.getValue());
             } catch (IOException e) {

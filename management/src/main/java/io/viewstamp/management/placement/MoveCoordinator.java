@@ -1,5 +1,6 @@
 package io.viewstamp.management.placement;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -298,6 +299,12 @@ public final class MoveCoordinator {
             startMove(balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         }
+        groups.stream()
+                .map(transferPlanner::planBulkTransfer)
+                .filter(Objects::nonNull)
+                .limit(Math.max(0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countBalancingMoves(Action.TRANSFER_PRIMARY)))
+                .toList()
+                .forEach(this::startMove);
         if (countBalancingMoves(Action.TRANSFER_PRIMARY) == 0) {
             startMove(transferPlanner.planTransfer(groups));
         }

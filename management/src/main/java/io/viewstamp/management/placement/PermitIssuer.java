@@ -28,6 +28,11 @@ public final class PermitIssuer {
     /** This many required moves of small replicas count as one move. */
     private static final int SMALL_MOVES_PER_MOVE = 8;
 
+    /** A node with this many fewer primaries than their source accepts several idle ones at once. */
+    static final int MIN_BULK_COUNT_GAP = 128;
+
+    static final int MAX_BULK_TRANSFER_COUNT = 64;
+
     private record Permit(String holder, PermitRequest request, long expiryNanos) {}
 
     private final ManagerHost host;
@@ -125,6 +130,9 @@ public final class PermitIssuer {
                 .map(Permit::request)
                 .filter(other -> (other.getKind() == PermitKind.ACCEPT_PRIMARY) == forPrimary)
                 .toList();
+        if (forPrimary && !request.getRequired() && isBulkTransfer(request)) {
+            return competing.size() < MAX_BULK_TRANSFER_COUNT;
+        }
         long smallCount = competing.stream()
                 .filter(other -> !forPrimary && other.getReplicaBytes() <= MAX_SMALL_REPLICA_BYTES)
                 .count();
@@ -144,6 +152,11 @@ public final class PermitIssuer {
         return request.getKind() == PermitKind.RELEASE_REPLICA
                 ? weight >= request.getLimit()
                 : weight <= request.getLimit();
+    }
+
+    private boolean isBulkTransfer(PermitRequest request) {
+        return cluster.directory().getRequestRate(request.getGroup().getGroupId()) == 0
+                && cluster.getLoad(cluster.getOwnName()).getPrimaryCount() + MIN_BULK_COUNT_GAP <= request.getLimit();
     }
 
     /** A permit ends at the moment at which its effect appears in this node's load, or when it is not renewed. */

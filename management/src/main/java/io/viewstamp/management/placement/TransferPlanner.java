@@ -1,5 +1,6 @@
 package io.viewstamp.management.placement;
 
+import java.util.Collections;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.placement.Step.Claim;
@@ -62,6 +63,22 @@ final class TransferPlanner {
             convergence.recordSearch(step.isPresent());
         }
         return step.orElse(null);
+    }
+
+    /**
+     * Plans a transfer that may run beside others: that of a group without requests, to a backup with at least {@link
+     * PermitIssuer#MIN_BULK_COUNT_GAP} fewer primaries. One transfer at a time would take an hour for 10,000 groups.
+     */
+    @Nullable
+    Step planBulkTransfer(LedGroup group) {
+        int countLimit = getPrimaryCount(cluster.getOwnName()) - 2;
+        String destination = Collections.min(group.getMembers(), Comparator.comparingInt(this::getPrimaryCount));
+        return cluster.directory().getRequestRate(group.getGroupId()) == 0
+                        && getPrimaryCount(destination) + PermitIssuer.MIN_BULK_COUNT_GAP <= countLimit
+                        && backoffs.isAvailable(destination)
+                        && !cluster.conditions().isImpaired(destination)
+                ? createStep(new Transfer(group.descriptor(), 0, destination), countLimit)
+                : null;
     }
 
     /** Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. */

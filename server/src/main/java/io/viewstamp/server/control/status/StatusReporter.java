@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers status and list requests, without the catalog. */
 public final class StatusReporter {
     private static final int MIN_GROUP_SIZE = 3;
+    private static final int MAX_GROUPS_PER_SLICE = 1024;
 
     /** Below the 5 s for which the status page waits. */
     private static final long MAX_SURVEY_TIMEOUT_MILLIS = 3_000;
@@ -115,7 +116,7 @@ public final class StatusReporter {
         if (localOnly) {
             return ClusterStatusQuery.collect(
                             context, List.of(context.identity().name()), Survey.newBuilder())
-                    .thenApply(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
+                    .thenCompose(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
         }
         List<Long> groupIds = selected == null
                 ? List.of()
@@ -123,8 +124,7 @@ public final class StatusReporter {
         long surveyTimeoutMillis =
                 Math.clamp(timeoutMillis / 2, NodeRpc.QUERY_TIMEOUT_MILLIS, MAX_SURVEY_TIMEOUT_MILLIS);
         return ClusterStatusQuery.collectFromSlowNodes(context, groupIds, surveyTimeoutMillis)
-                .thenApply(survey ->
-                        describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
+                .thenCompose(survey -> describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
     }
 
     /** Returns the current group of each name, ordered by name. */
@@ -134,7 +134,7 @@ public final class StatusReporter {
         return List.copyOf(groupsByName.values());
     }
 
-    private ClusterStatus describeCluster(
+    private CompletableFuture<ClusterStatus> describeCluster(
             List<GroupDescriptor> groups,
             ClusterStatusQuery survey,
             Function<GroupDescriptor, NamespaceStatus> describeGroup) {
@@ -144,7 +144,17 @@ public final class StatusReporter {
                 .setReportingNode(context.identity().name())
                 .setBalancerPaused(directory.isBalancerPaused());
         directory.getMembers().forEach(member -> status.addNodes(describeNode(member, survey)));
-        for (GroupDescriptor group : groups) {
+        return addGroups(status, groups, survey, describeGroup);
+    }
+
+    /** Yields between slices, because a control loop that misses its heartbeats loses all primaries of its node. */
+    private CompletableFuture<ClusterStatus> addGroups(
+            ClusterStatus.Builder status,
+            List<GroupDescriptor> groups,
+            ClusterStatusQuery survey,
+            Function<GroupDescriptor, NamespaceStatus> describeGroup) {
+        int sliceCount = Math.min(groups.size(), MAX_GROUPS_PER_SLICE);
+        for (GroupDescriptor group : groups.subList(0, sliceCount)) {
             NamespaceStatus.Builder description =
                     describeGroup.apply(group).toBuilder().addAllNotices(listNotices(group, survey));
             if (group.isCatalog()) {
@@ -153,7 +163,10 @@ public final class StatusReporter {
                 status.addNamespaces(description);
             }
         }
-        return status.build();
+        List<GroupDescriptor> remainingGroups = groups.subList(sliceCount, groups.size());
+        return remainingGroups.isEmpty()
+                ? CompletableFuture.completedFuture(status.build())
+                : context.scheduler().sleep(1).thenCompose(_ -> addGroups(status, remainingGroups, survey, describeGroup));
     }
 
     private List<String> listNotices(GroupDescriptor group, ClusterStatusQuery survey) {

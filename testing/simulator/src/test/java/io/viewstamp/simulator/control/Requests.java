@@ -63,7 +63,7 @@ public final class Requests {
         return AdminRequest.newBuilder().setDrainNode(NodeName.newBuilder().setNode(node));
     }
 
-    static AdminRequest.Builder remove(String node, boolean lost) {
+    public static AdminRequest.Builder remove(String node, boolean lost) {
         return AdminRequest.newBuilder()
                 .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setLost(lost));
     }
@@ -100,7 +100,7 @@ public final class Requests {
         return AdminRequest.newBuilder().setResumeNode(NodeName.newBuilder().setNode(node));
     }
 
-    static AdminRequest.Builder setBalancer(boolean paused) {
+    public static AdminRequest.Builder setBalancer(boolean paused) {
         return AdminRequest.newBuilder()
                 .setSetBalancer(SetBalancerRequest.newBuilder().setPaused(paused));
     }

@@ -281,7 +281,7 @@ public final class ScriptedCluster {
         }
     }
 
-    CompletableFuture<Response> sendAdmin(String node, AdminRequest.Builder request) {
+    public CompletableFuture<Response> sendAdmin(String node, AdminRequest.Builder request) {
         if (request.getTimeoutMillis() == 0) {
             request.setTimeoutMillis(30_000);
         }

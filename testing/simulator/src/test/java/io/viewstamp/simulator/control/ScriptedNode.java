@@ -51,6 +51,7 @@ public final class ScriptedNode {
     private int overloadedCount;
     private int largestCommandBytes;
     private int startCount;
+    private boolean isSleepVerified = true;
     private long groupTickCount;
     private boolean checkpointDamaged;
     private boolean isExitExpected;
@@ -79,7 +80,7 @@ public final class ScriptedNode {
         NodeObserver observer = new NodeObserver() {
             @Override
             public boolean shouldVerifySleepingGroups() {
-                return verifiesSleep;
+                return verifiesSleep && isSleepVerified;
             }
 
             @Override
@@ -175,6 +176,11 @@ public final class ScriptedNode {
     /** Counts the ticks of namespaces that were awake, in all runs. The catalog has work after each creation. */
     public long getGroupTickCount() {
         return groupTickCount;
+    }
+
+    /** The verification visits every group in every tick, which is slow with thousands of groups. */
+    public void skipSleepVerification() {
+        isSleepVerified = false;
     }
 
     /** Returns the size of the largest command that any run has executed. */

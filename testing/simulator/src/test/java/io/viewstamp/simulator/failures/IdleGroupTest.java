@@ -19,10 +19,19 @@ import org.junit.jupiter.api.Test;
 /** A group without work gets no tick, and sends and writes nothing. Its timers still elapse. */
 class IdleGroupTest extends ScriptedFailureTest {
     private static final int NAMESPACE_COUNT = 200;
+
+    /** More than a loop notifies or ticks at once, and than one slice of a status covers. */
+    private static final int MANY_NAMESPACE_COUNT = 1_200;
+
     private static final long MINUTE_MILLIS = 60_000;
 
-    private void createNamespaces() {
-        IntStream.range(0, NAMESPACE_COUNT).forEach(index -> cluster.run("n1", Requests.create("ns" + index)));
+    private void createNamespaces(int count) {
+        for (int first = 0; first < count; first += 100) {
+            IntStream.range(first, first + 100)
+                    .mapToObj(index -> cluster.sendAdmin("n1", Requests.create("ns" + index)))
+                    .toList()
+                    .forEach(response -> assertThat(cluster.await(response).hasFailure()).isFalse());
+        }
     }
 
     private long getTickCount() {
@@ -53,7 +62,7 @@ class IdleGroupTest extends ScriptedFailureTest {
         cluster.runForMillis(MINUTE_MILLIS);
         long baseBytes = countBytesSentInAMinute();
 
-        createNamespaces();
+        createNamespaces(NAMESPACE_COUNT);
         cluster.runForMillis(MINUTE_MILLIS);
 
         assertThat(countTicksInAMinute()).isZero();
@@ -63,7 +72,7 @@ class IdleGroupTest extends ScriptedFailureTest {
     @Test
     void groupsSleepWhileAMemberIsDownAndAfterItsReturn() {
         cluster = ScriptedCluster.startInitialized(3, seed);
-        createNamespaces();
+        createNamespaces(NAMESPACE_COUNT);
         cluster.runForMillis(MINUTE_MILLIS);
 
         cluster.getNode("n2").kill();
@@ -107,5 +116,41 @@ class IdleGroupTest extends ScriptedFailureTest {
         assertThat(readAtRevision(revision)).isNotEqualTo(FailureCode.COMPACTED);
         cluster.runForMillis(20_000);
         assertThat(readAtRevision(revision)).isEqualTo(FailureCode.COMPACTED);
+    }
+
+    @Test
+    void primariesOfIdleGroupsReturnToARestartedNodeInBulk() {
+        cluster = ScriptedCluster.startInitialized(3, seed);
+        createNamespaces(MANY_NAMESPACE_COUNT);
+        cluster.getNode("n2").kill();
+        cluster.runForMillis(3_000);
+        assertThat(listNamespaces("n1")).hasSize(MANY_NAMESPACE_COUNT + 1).allMatch(NamespaceStatus::getServing);
+
+        cluster.getNode("n2").start();
+        cluster.run("n1", Requests.setBalancer(false));
+        cluster.runForMillis(20_000);
+
+        // Balancing begins after 10 s, and single transfers would reach 50.
+        assertThat(listNamespaces("n1"))
+                .allMatch(NamespaceStatus::getServing)
+                .filteredOn(namespace -> namespace.getPrimary().equals("n2"))
+                .hasSizeGreaterThan(MANY_NAMESPACE_COUNT / 4);
+    }
+
+    @Test
+    void thousandSmallReplicasOfARemovedNodeAreReplacedWithinTwentySeconds() {
+        cluster = ScriptedCluster.startInitialized(5, seed);
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).skipSleepVerification());
+        createNamespaces(1_700);
+        assertThat(cluster.getStatus("n1").getNodes(4).getReplicaCount()).isGreaterThan(1_000);
+        cluster.getNode("n5").kill();
+        cluster.runForMillis(15_000);
+
+        cluster.run("n1", Requests.remove("n5", false));
+        cluster.runForMillis(20_000);
+
+        assertThat(listNamespaces("n1")).allMatch(Groups::isHealthy);
+        assertThat(cluster.getStatus("n1").getNodesList().subList(0, 4))
+                .allSatisfy(node -> assertThat(node.getReplicaCount()).isBetween(1_250, 1_300));
     }
 }
