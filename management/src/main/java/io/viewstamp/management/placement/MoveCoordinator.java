@@ -32,10 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MoveCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(MoveCoordinator.class);
-    /** The concurrent moves that are no balancing. That of a small replica takes one slot. */
-    private static final int MAX_REQUIRED_SLOT_COUNT = 16;
-
-    private static final int LARGE_MOVE_SLOT_COUNT = 2;
+    private static final int MAX_REQUIRED_MOVE_COUNT = 8;
 
     /** Bounds the time for which one call of {@link #runMoves} occupies the control loop. */
     private static final int MAX_PLANNED_GROUP_COUNT = 1024;
@@ -138,11 +135,11 @@ public final class MoveCoordinator {
         continueMoves(groups.getGroupsById());
         List<LedGroup> unsettledGroups =
                 shuffleGroupsWithoutMove(groups.listUnsettledGroups(repairPlanner::mayRequireStep));
-        int freeSlotCount = MAX_REQUIRED_SLOT_COUNT - countRequiredSlots();
+        
         for (LedGroup group : unsettledGroups.subList(0, Math.min(unsettledGroups.size(), MAX_PLANNED_GROUP_COUNT))) {
-            Step step = freeSlotCount > 0 ? repairPlanner.planStep(group) : null;
-            freeSlotCount -= step != null && step.action() == Action.RECONFIGURE ? getSlotCount(group) : 0;
-            startMove(step);
+            if (countMoves(Action.RECONFIGURE, false) < MAX_REQUIRED_MOVE_COUNT) {
+                startMove(repairPlanner.planStep(group));
+            }
         }
         if (host.getNanoTime() - nextBalanceSearchNanos >= 0 && isBalancingAllowed()) {
             continueBalanceSearch(groups);
@@ -153,18 +150,6 @@ public final class MoveCoordinator {
         groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         Collections.shuffle(groups, host.getRandom());
         return groups;
-    }
-
-    private int countRequiredSlots() {
-        return moves.values().stream()
-                .filter(move -> move.step.action() == Action.RECONFIGURE && move.step.reason() != Reason.BALANCE)
-                .map(move -> ledGroups.get(move.step.group().groupId()))
-                .mapToInt(group -> group == null ? 0 : getSlotCount(group))
-                .sum();
-    }
-
-    private static int getSlotCount(LedGroup group) {
-        return group.getCopyBytes() <= PermitIssuer.MAX_SMALL_REPLICA_BYTES ? 1 : LARGE_MOVE_SLOT_COUNT;
     }
 
     /** Searches the next groups in the order of their ids, and pauses once a whole cycle has found nothing to do. */
@@ -295,17 +280,17 @@ public final class MoveCoordinator {
                 && groups.stream()
                         .flatMap(group -> group.getBackups().stream())
                         .noneMatch(cluster.health()::isImpaired);
-        if (countBalancingMoves(Action.RECONFIGURE) == 0) {
+        if (countMoves(Action.RECONFIGURE, true) == 0) {
             startMove(balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         }
         groups.stream()
                 .map(transferPlanner::planBulkTransfer)
                 .filter(Objects::nonNull)
-                .limit(Math.max(0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countBalancingMoves(Action.TRANSFER_PRIMARY)))
+                .limit(Math.max(0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countMoves(Action.TRANSFER_PRIMARY, true)))
                 .toList()
                 .forEach(this::startMove);
-        if (countBalancingMoves(Action.TRANSFER_PRIMARY) == 0) {
+        if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {
             startMove(transferPlanner.planTransfer(groups));
         }
         return allEligible;
@@ -385,9 +370,9 @@ public final class MoveCoordinator {
         return step.action() == Action.TRANSFER_PRIMARY ? transferBackoffs : replicaBackoffs;
     }
 
-    private long countBalancingMoves(Action action) {
+    private long countMoves(Action action, boolean balancing) {
         return moves.values().stream()
-                .filter(move -> move.step.action() == action && move.step.reason() == Reason.BALANCE)
+                .filter(move -> move.step.action() == action && (move.step.reason() == Reason.BALANCE) == balancing)
                 .count();
     }
 

@@ -23,7 +23,7 @@ public final class PermitIssuer {
     private static final int MAX_REQUIRED_MOVE_COUNT = 4;
 
     /** The move of such a replica consists of round trips and syncs, which concurrent moves share. */
-    static final long MAX_SMALL_REPLICA_BYTES = 1 << 20;
+    private static final long MAX_SMALL_REPLICA_BYTES = 1 << 20;
 
     /** This many required moves of small replicas count as one move. */
     private static final int SMALL_MOVES_PER_MOVE = 8;

@@ -76,7 +76,7 @@ final class TransferPlanner {
         return cluster.directory().getRequestRate(group.getGroupId()) == 0
                         && getPrimaryCount(destination) + PermitIssuer.MIN_BULK_COUNT_GAP <= countLimit
                         && backoffs.isAvailable(destination)
-                        && !cluster.conditions().isImpaired(destination)
+                        && !cluster.health().isImpaired(destination)
                 ? createStep(new Transfer(group.descriptor(), 0, destination), countLimit)
                 : null;
     }
