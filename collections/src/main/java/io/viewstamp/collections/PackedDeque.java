@@ -110,7 +110,9 @@ public final class PackedDeque {
             int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
             byte[] chunk = chunks.get(chunkIndex);
             if (chunk.length < position + length) {
-                byte[] larger = offset + element.length <= SMALL_CHUNK_BYTES ? new byte[SMALL_CHUNK_BYTES] : ChunkPool.acquireChunk();
+                byte[] larger = offset + element.length <= SMALL_CHUNK_BYTES
+                        ? new byte[SMALL_CHUNK_BYTES]
+                        : ChunkPool.acquireChunk();
                 System.arraycopy(chunk, 0, larger, 0, chunk.length);
                 chunks.set(chunkIndex, larger);
             }

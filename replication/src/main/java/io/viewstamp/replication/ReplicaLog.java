@@ -1,12 +1,12 @@
 package io.viewstamp.replication;
 
-import java.util.function.Consumer;
 import static io.viewstamp.replication.Invariants.requireAtMost;
 
 import io.viewstamp.collections.LongDeque;
 import io.viewstamp.collections.PackedDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**

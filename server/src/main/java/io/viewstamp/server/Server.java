@@ -61,7 +61,8 @@ public final class Server implements AutoCloseable {
                 runtime.createExecutor("checkpoint", 1),
                 runtime::getNanoTime,
                 runtime.createRandom(),
-                LockSupport::parkNanos, runtime.createExecutor("opening", OPENING_THREAD_COUNT));
+                LockSupport::parkNanos,
+                runtime.createExecutor("opening", OPENING_THREAD_COUNT));
         StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
         node = new Node(
                 options.identity(),

@@ -1,6 +1,5 @@
 package io.viewstamp.storage;
 
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 
 /**
  * The frames of the manifest's run that have a valid header, in sequence order. Every block of every segment is
@@ -23,7 +23,8 @@ final class FrameIndex {
     /** @param isComplete the file has its full size, and every block is readable */
     private record Segment(String fileName, List<Frame> frames, boolean isComplete) {}
 
-    FrameIndex(DataDirectory directory, List<String> fileNames, Manifest manifest, Executor executor) throws IOException {
+    FrameIndex(DataDirectory directory, List<String> fileNames, Manifest manifest, Executor executor)
+            throws IOException {
         this.manifest = manifest;
         List<String> segmentNames = fileNames.stream()
                 .filter(name -> SegmentPool.isSegmentOfRun(name, manifest.runNumber()))
@@ -59,10 +60,10 @@ final class FrameIndex {
                 FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
                 if (header != null && header.sequence() >= manifest.firstFrameSequence()) {
                     segmentFrames.add(new Frame(header, name, position + offset));
-}
-}
-}
-return new Segment(name, segmentFrames, isComplete);
+                }
+            }
+        }
+        return new Segment(name, segmentFrames, isComplete);
     }
 
     List<Frame> getFrames() {

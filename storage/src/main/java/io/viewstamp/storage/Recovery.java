@@ -1,7 +1,5 @@
 package io.viewstamp.storage;
 
-import java.util.Objects;
-import java.util.concurrent.Executor;
 import io.viewstamp.storage.FrameIndex.Frame;
 import io.viewstamp.storage.StoredGroup.Condition;
 import io.viewstamp.storage.WatermarkStore.Watermark;
@@ -10,10 +8,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,7 @@ final class Recovery {
     private final Set<Long> previouslyCurrentGroupIds = new TreeSet<>();
 
     private Recovery(StorageOptions options, DataDirectory directory, Executor executor) throws IOException {
- this.executor = executor;
+        this.executor = executor;
         this.options = options;
         this.directory = directory;
         fileNames = directory.listFiles();

@@ -22,7 +22,8 @@ public record StorageEnvironment(
         Executor backgroundExecutor,
         LongSupplier nanoClock,
         RandomGenerator random,
-        LongConsumer nanoSleeper, Executor openingExecutor) {
+        LongConsumer nanoSleeper,
+        Executor openingExecutor) {
 
     /** An environment in which no sync waits for more records, and the opening uses only its caller's thread. */
     public StorageEnvironment(
@@ -37,6 +38,13 @@ public record StorageEnvironment(
 
     StorageEnvironment withDirectory(DataDirectory replacement) {
         return new StorageEnvironment(
-                replacement, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, nanoSleeper, openingExecutor);
+                replacement,
+                watermarkStore,
+                walExecutor,
+                backgroundExecutor,
+                nanoClock,
+                random,
+                nanoSleeper,
+                openingExecutor);
     }
 }

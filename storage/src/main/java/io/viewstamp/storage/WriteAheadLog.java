@@ -41,7 +41,7 @@ final class WriteAheadLog implements Closeable {
     private final SyncMarker syncMarker;
     private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
-    
+
     private boolean hasReplicas;
     private long encodedWriteSequence;
     private long durableWriteSequence;
@@ -85,10 +85,9 @@ final class WriteAheadLog implements Closeable {
             writeRecord(record, RecordCodec.estimateSizeBytes(record));
         }
         writer.finishStart();
- environment.watermarkStore().prepare(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
+        environment.watermarkStore().prepare(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
         createManifest().writeTo(environment.directory());
         environment.watermarkStore().activatePrepared();
-        
     }
 
     /** Queues a record and returns its write sequence. {@code onDurable} runs on the WAL executor. */

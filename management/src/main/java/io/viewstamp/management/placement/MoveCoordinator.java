@@ -1,6 +1,5 @@
 package io.viewstamp.management.placement;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,7 +135,7 @@ public final class MoveCoordinator {
         continueMoves(groups.getGroupsById());
         List<LedGroup> unsettledGroups =
                 shuffleGroupsWithoutMove(groups.listUnsettledGroups(repairPlanner::mayRequireStep));
-        
+
         for (LedGroup group : unsettledGroups.subList(0, Math.min(unsettledGroups.size(), MAX_PLANNED_GROUP_COUNT))) {
             if (countMoves(Action.RECONFIGURE, false) < MAX_REQUIRED_MOVE_COUNT) {
                 startMove(repairPlanner.planStep(group));
@@ -287,7 +287,8 @@ public final class MoveCoordinator {
         groups.stream()
                 .map(transferPlanner::planBulkTransfer)
                 .filter(Objects::nonNull)
-                .limit(Math.max(0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countMoves(Action.TRANSFER_PRIMARY, true)))
+                .limit(Math.max(
+                        0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countMoves(Action.TRANSFER_PRIMARY, true)))
                 .toList()
                 .forEach(this::startMove);
         if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {

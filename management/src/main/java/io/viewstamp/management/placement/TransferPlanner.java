@@ -1,11 +1,11 @@
 package io.viewstamp.management.placement;
 
-import java.util.Collections;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.placement.Step.Claim;
 import io.viewstamp.management.placement.Step.Reason;
 import io.viewstamp.management.wire.PermitKind;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package io.viewstamp.server.api;
 
-import java.util.Set;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.budget.MemoryLedger;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -34,7 +34,9 @@ final class GroupNotifier {
             if (groups.size() <= MAX_IMMEDIATE_GROUP_COUNT || group.hasClients()) {
                 event.accept(group);
             } else {
-                eventsByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>(2)).add(event);
+                eventsByGroup
+                        .computeIfAbsent(group, _ -> new LinkedHashSet<>(2))
+                        .add(event);
             }
         }
     }

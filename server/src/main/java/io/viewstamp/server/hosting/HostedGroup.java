@@ -587,7 +587,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     @Nullable
     HostedReplica describeWithCache() {
         HostedReplica description = cachedDescription == null ? describe() : cachedDescription;
-        cachedDescription = description == null || ticks.isAwake() || description.info().hasLockWait() ? null : description;
+        cachedDescription =
+                description == null || ticks.isAwake() || description.info().hasLockWait() ? null : description;
         return description;
     }
 

@@ -1,7 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import java.util.Collection;
-import java.util.ArrayDeque;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -34,7 +32,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -319,7 +319,7 @@ public final class ReplicaLoop implements GroupOwner {
             wakeAllGroups();
         }
         notifier.notifyNextGroups();
- if (context.observer().shouldVerifySleepingGroups() && !notifier.hasPendingEvents()) {
+        if (context.observer().shouldVerifySleepingGroups() && !notifier.hasPendingEvents()) {
 
             groups.values().forEach(HostedGroup::verifySleep);
         }

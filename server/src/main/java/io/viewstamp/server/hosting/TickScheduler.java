@@ -1,10 +1,10 @@
 package io.viewstamp.server.hosting;
 
-import java.util.function.BooleanSupplier;
 import io.viewstamp.server.serving.TickClock;
 import java.util.ArrayDeque;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,7 +36,7 @@ final class TickScheduler {
         private long deadlineNanos;
 
         private Entry(LongSupplier tick, BooleanSupplier hasClients) {
- this.hasClients = hasClients;
+            this.hasClients = hasClients;
             this.tick = tick;
         }
 
@@ -44,12 +44,12 @@ final class TickScheduler {
             if (!isAwake && !isCancelled) {
                 isAwake = true;
                 (hasClients.getAsBoolean() ? foregroundEntries : backgroundEntries).add(this);
-}
-}
+            }
+        }
 
- boolean isAwake() {
- return isAwake;
-}
+        boolean isAwake() {
+            return isAwake;
+        }
 
         /** Returns true if the group sleeps, and its deadline is not within the rounding error of {@code nowNanos}. */
         boolean isSleeping(long nowNanos) {
@@ -101,7 +101,7 @@ final class TickScheduler {
      * @param tick runs a tick, and returns the milliseconds until the next one is needed, or {@link Long#MAX_VALUE}
      */
     Entry addEntry(LongSupplier tick, BooleanSupplier hasClients) {
- return new Entry(tick, hasClients);
+        return new Entry(tick, hasClients);
     }
 
     /** Runs at most one tick of each group that is awake or has reached its deadline. */

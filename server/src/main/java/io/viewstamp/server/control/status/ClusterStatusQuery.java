@@ -119,7 +119,7 @@ public final class ClusterStatusQuery {
         return reports.thenCombine(stored, (replicas, _) -> {
             reply.setHttpAddress(context.identity().httpAddress())
                     .addAllResources(localReports.getLedger().describeResources());
-            
+
             if (groupIds.isEmpty()) {
                 reply.addAllBusiestClients(localReports.getBusiestClients());
             }

@@ -1,6 +1,5 @@
 package io.viewstamp.server.control.status;
 
-import java.util.IdentityHashMap;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.server.api.DataPlane;
@@ -11,6 +10,7 @@ import io.viewstamp.server.control.rpc.ControlProto.ConfirmationRecord.KnownNode
 import io.viewstamp.server.control.rpc.Formats;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

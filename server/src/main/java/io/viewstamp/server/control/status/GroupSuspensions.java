@@ -196,7 +196,7 @@ public final class GroupSuspensions {
 
     private void pollCatalog() {
         List<Long> groupIds = sampleUnconfirmedGroups().stream()
-.filter(groupId -> !ControlPlane.isCatalogGroup(groupId))
+                .filter(groupId -> !ControlPlane.isCatalogGroup(groupId))
                 .toList();
         if (groupIds.isEmpty()) {
             return;
@@ -217,10 +217,8 @@ public final class GroupSuspensions {
         polledNodes.add(node);
         long pollNumber = ++pollCount;
         List<Long> groupIds = sampleUnconfirmedGroups();
- Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
- groupIds.stream()
-                .filter(groupId -> !quorums.hasFrozenNodes(groupId))
-                .forEach(request::addUnfrozenGroupIds);
+        Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
+        groupIds.stream().filter(groupId -> !quorums.hasFrozenNodes(groupId)).forEach(request::addUnfrozenGroupIds);
         context.scheduler()
                 .consume(
                         GossipExchange.pullState(context, List.of(node), request),

@@ -124,7 +124,8 @@ public final class StatusReporter {
         long surveyTimeoutMillis =
                 Math.clamp(timeoutMillis / 2, NodeRpc.QUERY_TIMEOUT_MILLIS, MAX_SURVEY_TIMEOUT_MILLIS);
         return ClusterStatusQuery.collectFromSlowNodes(context, groupIds, surveyTimeoutMillis)
-                .thenCompose(survey -> describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
+                .thenCompose(survey ->
+                        describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
     }
 
     /** Returns the current group of each name, ordered by name. */
@@ -166,7 +167,9 @@ public final class StatusReporter {
         List<GroupDescriptor> remainingGroups = groups.subList(sliceCount, groups.size());
         return remainingGroups.isEmpty()
                 ? CompletableFuture.completedFuture(status.build())
-                : context.scheduler().sleep(1).thenCompose(_ -> addGroups(status, remainingGroups, survey, describeGroup));
+                : context.scheduler()
+                        .sleep(1)
+                        .thenCompose(_ -> addGroups(status, remainingGroups, survey, describeGroup));
     }
 
     private List<String> listNotices(GroupDescriptor group, ClusterStatusQuery survey) {

@@ -30,7 +30,8 @@ class IdleGroupTest extends ScriptedFailureTest {
             IntStream.range(first, first + 100)
                     .mapToObj(index -> cluster.sendAdmin("n1", Requests.create("ns" + index)))
                     .toList()
-                    .forEach(response -> assertThat(cluster.await(response).hasFailure()).isFalse());
+                    .forEach(response ->
+                            assertThat(cluster.await(response).hasFailure()).isFalse());
         }
     }
 
