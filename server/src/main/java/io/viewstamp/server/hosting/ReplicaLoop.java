@@ -393,7 +393,7 @@ public final class ReplicaLoop implements GroupOwner {
 
     void setHealth(HealthVerdicts verdicts) {
         if (peers.setVerdicts(verdicts)) {
-            groups.values().forEach(HostedGroup::onReachabilityChanged);
+            notifier.notifyGroups(groups.values(), GroupNotifier.REACHABILITY_CHANGE);
         }
     }
 
