@@ -1,5 +1,9 @@
 package io.viewstamp.cli.shards;
 
+import org.jspecify.annotations.Nullable;
+
+import io.viewstamp.client.ShardSetConfiguration;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
@@ -23,6 +27,7 @@ import picocli.CommandLine.Parameters;
             ShardsCommands.ListSets.class,
             ShardStatusCommand.class,
             ShardWatchCommand.class,
+            ShardsCommands.Configure.class,
             ShardsCommands.Resize.class,
             ShardsCommands.Move.class,
             ShardsCommands.Unpin.class,
@@ -107,6 +112,51 @@ public final class ShardsCommands {
                     Text.escapeControls(shardSet + ": " + describeChange()),
                     result -> result.put("name", shardSet).put("revision", revision));
             return ExitCode.SUCCESS;
+        }
+    }
+
+    @Command(
+            name = "configure",
+            header = "Change the number of standbys, or the limit on moves in flight.",
+            description = "The settings are kept by the set's name, also before its first join and after its last worker"
+                    + " has left. An omitted one keeps its value.")
+    static final class Configure extends Change {
+        @Option(
+                names = "--standbys",
+                paramLabel = "N",
+                description = "How many other workers keep each shard prepared, up to 4. A new set has 0.")
+        @Nullable
+        Integer standbyCount;
+
+        @Option(
+                names = "--max-moves",
+                paramLabel = "N",
+                description = "The most handoffs and preparations in flight. With 0, as in a new set, only preparations"
+                        + " are limited, to 1024.")
+        @Nullable
+        Integer maxMoves;
+
+        @Override
+        long applyChange(ShardSetAdmin admin) {
+            if (standbyCount == null && maxMoves == null) {
+                throw CommandException.ofUsage("--standbys or --max-moves is required");
+            }
+            ShardSetConfiguration configuration = ShardSetConfiguration.empty();
+            if (standbyCount != null) {
+                configuration = configuration.withStandbyCount(
+                        checkRange("--standbys", standbyCount, 0, Limits.MAX_STANDBY_COUNT));
+            }
+            if (maxMoves != null) {
+                configuration =
+                        configuration.withMaxMoves(checkRange("--max-moves", maxMoves, 0, Limits.MAX_SHARD_COUNT));
+            }
+            return admin.configure(configuration);
+        }
+
+        @Override
+        String describeChange() {
+            return "configured" + (standbyCount == null ? "" : " standbys=" + standbyCount)
+                    + (maxMoves == null ? "" : " max-moves=" + maxMoves);
         }
     }
 

@@ -1,5 +1,11 @@
 package io.viewstamp.testkit.bench;
 
+import io.viewstamp.testkit.workload.NamespacePlan;
+
+import io.viewstamp.client.ViewstampClient;
+
+import io.viewstamp.client.ShardSetConfiguration;
+
 import io.netty.channel.EventLoopGroup;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.checker.CheckResult;
@@ -101,6 +107,9 @@ final class OwnershipBenchmark {
         for (int first = 0; first < shardCount; first += Limits.MAX_TXN_OPERATIONS) {
             store.createCheckpoints(first, Math.min(shardCount, first + Limits.MAX_TXN_OPERATIONS));
         }
+        if (launcher.prepares()) {
+            configureStandbys();
+        }
         if (controllerSettings != null) {
             controller = new ReportingProcess(
                     ChildProcesses.buildJavaCommand(
@@ -122,6 +131,15 @@ final class OwnershipBenchmark {
                 launcher.cores(),
                 launcher.listClientJars(),
                 launcher.logDirectory());
+    }
+
+    private void configureStandbys() {
+        try (ViewstampClient client =
+                ViewstampClient.builder().endpoints(launcher.endpoints()).build()) {
+            client.getNamespace(OwnershipWorkload.NAMESPACE)
+                    .getShardSetAdmin(NamespacePlan.SHARD_SET)
+                    .configure(ShardSetConfiguration.empty().withStandbyCount(options.standbyCount));
+        }
     }
 
     /** A lost write shows only in a later read. */

@@ -58,8 +58,11 @@ final class OwnershipCommand implements Callable<Integer> {
             description = "Runs the nodes, workers and routers from an unpacked release or a built checkout.")
     private @Nullable Path earlierBuildDirectory;
 
-    @Option(names = "--helix-standbys", paramLabel = "N", description = "The standbys of each shard. Default: 1.")
-    private int helixStandbyCount = 1;
+    @Option(
+            names = "--no-preparation",
+            description = "The workers load a shard only after its grant, and have no standbys, zones or versions."
+                    + " Implied by --release-from.")
+    private boolean noPreparation;
 
     @Option(names = "--helix-rebalancer", paramLabel = "NAME", description = "WAGED or CRUSHED. Default: WAGED.")
     private HelixController.Rebalancer helixRebalancer = HelixController.Rebalancer.WAGED;
@@ -112,10 +115,9 @@ final class OwnershipCommand implements Callable<Integer> {
         if (!List.of(ViewstampDriver.NAME, HELIX).contains(system)) {
             throw new IllegalArgumentException("--system=" + system + " must be viewstamp or helix");
         }
-        if (system.equals(HELIX) && (shardsJoin || earlierBuildDirectory != null)) {
-            throw new IllegalArgumentException("--system=helix excludes --shards-join and --release-from");
+        if (system.equals(HELIX) && (shardsJoin || noPreparation || earlierBuildDirectory != null)) {
+            throw new IllegalArgumentException("--system=helix excludes --shards-join, --no-preparation and --release-from");
         }
-        Workload.checkRange("--helix-standbys", helixStandbyCount, 0, 2);
         Workload.checkRange("--server-cores", getServerCoreCount(), 0, 4096);
         BenchCommand.checkOutputDirectory(outputDirectory);
     }
@@ -153,6 +155,7 @@ final class OwnershipCommand implements Callable<Integer> {
                                 logDirectory.resolve("agent.log"))) {
             WorkerLauncher launcher = new WorkerLauncher(
                     helix ? WorkerKind.HELIX : shardsJoin ? WorkerKind.JOIN : WorkerKind.JAVA,
+                    !helix && !noPreparation && earlierBuild == null,
                     options.createWorkload(earlierBuild == null),
                     cluster.getEndpoints(),
                     cores.generatorCores(),
@@ -165,7 +168,7 @@ final class OwnershipCommand implements Callable<Integer> {
                             launcher.workload(),
                             launcher.endpoints(),
                             options.getWorkerCount(),
-                            1 + helixStandbyCount,
+                            1 + options.standbyCount,
                             helixRebalancer,
                             !noHelixPeerMessages)
                     : null;
@@ -174,6 +177,7 @@ final class OwnershipCommand implements Callable<Integer> {
                     .addField("system", system)
                     .addField("worker_kind", launcher.kind().name().toLowerCase(Locale.ROOT))
                     .addField("agent_count", agent == null ? 0 : 1)
+                    .addField("standby_count", helix || launcher.prepares() ? options.standbyCount : 0)
                     .addField("worker_count", options.getWorkerCount())
                     .addField("shard_count", launcher.workload().shardCount())
                     .addField("router_count", options.getRouterCount())

@@ -31,6 +31,9 @@ final class OwnershipOptions {
     @Option(names = "--shard-warm-up", paramLabel = "D", description = "The time to load a shard. Default: 2s.")
     private @Nullable Duration shardWarmUp;
 
+    @Option(names = "--standbys", paramLabel = "N", description = "The standbys of each shard. Default: 1.")
+    int standbyCount = 1;
+
     @Option(
             names = "--checkpoint-interval",
             paramLabel = "D",
@@ -96,6 +99,7 @@ final class OwnershipOptions {
         Workload.checkRange(
                 "--shard-warm-up in milliseconds", (double) getShardWarmUp().toMillis(), 0, 600_000);
         Workload.checkRange("--checkpoint-interval in milliseconds", (double) checkpointInterval.toMillis(), 1, 1e9);
+        Workload.checkRange("--standbys", standbyCount, 0, 2);
         Workload.checkRange("--zipf", zipfExponent, 0, 5);
         Workload.checkRange("--deploy-percent", getDeployPercent(), 1, 100);
         Workload.checkRange("--failure-percent", failurePercent, 1, 33);

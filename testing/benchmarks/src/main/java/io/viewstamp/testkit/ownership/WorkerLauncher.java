@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record WorkerLauncher(
         WorkerKind kind,
+        boolean prepares,
         OwnershipWorkload workload,
         List<String> endpoints,
         List<Integer> cores,
@@ -36,7 +37,7 @@ public record WorkerLauncher(
 
     WorkerProcess launchWorker(String name, String zone, int version) {
         WorkerSettings settings =
-                new WorkerSettings(workload, endpoints, historyDirectory.toString(), name, zone, version);
+                new WorkerSettings(workload, endpoints, historyDirectory.toString(), name, zone, version, prepares);
         List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));
         if (agentSocket != null) {
             command.addAll(AgentProcess.buildClientPrefix(agentSocket));

@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.worker;
 
+import java.util.concurrent.CompletionStage;
+
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
@@ -55,8 +57,8 @@ public final class JavaWorker {
                             NamespacePlan.SHARD_SET,
                             settings.workload().shardCount(),
                             settings.name(),
-                            ShardOptions.defaults(),
-                            new Listener(joined, application))
+                            createOptions(settings),
+                            settings.prepares() ? new PreparingListener(joined, application) : new Listener(joined, application))
                     .handle((membership, error) ->
                             error == null ? joined.complete(membership) : joined.completeExceptionally(error));
             joined.join();
@@ -65,8 +67,40 @@ public final class JavaWorker {
         }
     }
 
-    private record Listener(CompletableFuture<ShardMembership> joined, ShardApplication application)
-            implements ShardListener {
+    private static ShardOptions createOptions(WorkerSettings settings) {
+        ShardOptions options = ShardOptions.defaults();
+        // The client of release 0.3.0 lacks these methods, and never prepares.
+        return settings.prepares()
+                ? options.withZone(settings.zone()).withVersion(Integer.toString(settings.version()))
+                : options;
+    }
+
+    /** The client finds by reflection that this subclass prepares. */
+    private static final class PreparingListener extends Listener {
+        PreparingListener(CompletableFuture<ShardMembership> joined, ShardApplication application) {
+            super(joined, application);
+        }
+
+        @Override
+        public CompletionStage<?> onPrepareAsync(int shard) {
+            return application.prepare(shard);
+        }
+
+        @Override
+        public void onDiscard(int shard) {
+            application.discard(shard);
+        }
+    }
+
+    private static class Listener implements ShardListener {
+        final ShardApplication application;
+        private final CompletableFuture<ShardMembership> joined;
+
+        Listener(CompletableFuture<ShardMembership> joined, ShardApplication application) {
+            this.joined = joined;
+            this.application = application;
+        }
+
         @Override
         public void onAcquired(int shard, long token) {
             joined.join()

@@ -6,6 +6,7 @@ import java.util.List;
  * The argument of a worker process.
  *
  * @param version grows with each deploy
+ * @param prepares the worker prepares shards, and reports its zone and version
  */
 public record WorkerSettings(
         OwnershipWorkload workload,
@@ -13,4 +14,5 @@ public record WorkerSettings(
         String historyDirectory,
         String name,
         String zone,
-        int version) {}
+        int version,
+ boolean prepares) {}

@@ -113,7 +113,7 @@ class ShardApplicationTest {
 
     private ShardApplication startWorker(String name) {
         workers.add(new ShardApplication(
-                new WorkerSettings(WORKLOAD, List.of(), directory.toString(), name, "z1", 1), service));
+                new WorkerSettings(WORKLOAD, List.of(), directory.toString(), name, "z1", 1, false), service));
         return workers.getLast();
     }
 
