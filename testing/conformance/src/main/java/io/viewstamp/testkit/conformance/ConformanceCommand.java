@@ -58,11 +58,15 @@ public final class ConformanceCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<String> adapterCommand;
         List<Case> cases;
+        List<String> unsupportedNames;
         try {
-            adapterCommand =
-                    ConformanceSuite.findAdapterCommand(Path.of(System.getProperty("viewstamp.checkout", ".")), client);
+            Path checkout = Path.of(System.getProperty("viewstamp.checkout", "."));
+            adapterCommand = ConformanceSuite.findAdapterCommand(checkout, client);
+            List<Case> unsupported =
+                    caseNames == null ? ConformanceSuite.listUnsupportedCases(checkout, client) : List.of();
+            unsupportedNames = unsupported.stream().map(Case::name).toList();
             cases = caseNames == null
-                    ? Cases.ALL
+                    ? Cases.ALL.stream().filter(testCase -> !unsupported.contains(testCase)).toList()
                     : caseNames.stream().map(Cases::findCase).toList();
         } catch (IllegalArgumentException e) {
             throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
@@ -79,8 +83,9 @@ public final class ConformanceCommand implements Callable<Integer> {
                 .getOut()
                 .println(
                         printsJson
-                                ? mapper.writeValueAsString(Map.of("client", client, "cases", results))
-                                : (results.size() - failedCount) + " cases passed, " + failedCount + " failed");
+                                ? mapper.writeValueAsString(Map.of("client", client, "cases", results, "unsupported_cases", unsupportedNames))
+                                : (results.size() - failedCount) + " cases passed, " + failedCount + " failed"
+ + (unsupportedNames.isEmpty() ? "" : "; UNSUPPORTED: " + String.join(", ", unsupportedNames)));
         return failedCount == 0 ? 0 : 1;
     }
 

@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.conformance;
 
+import io.viewstamp.testkit.conformance.cases.Cases;
+
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
 import io.viewstamp.testkit.conformance.adapter.JavaAdapter;
@@ -53,6 +55,14 @@ final class ConformanceSuite implements AutoCloseable {
                     "client=" + client + " has no adapter: " + program + " is not executable");
         }
         return List.of(program.toString());
+    }
+
+    /** Returns the cases that the file conformance/unsupported-cases of {@code client} names, one per line. */
+    static List<Case> listUnsupportedCases(Path checkout, String client) throws IOException {
+        Path file = checkout.resolve("clients").resolve(client).resolve("conformance/unsupported-cases");
+        return Files.exists(file)
+                ? Files.readAllLines(file).stream().map(Cases::findCase).toList()
+                : List.of();
     }
 
     /** Runs the cases without node faults concurrently, and then the others one at a time. */

@@ -1,5 +1,11 @@
 package io.viewstamp.testkit.conformance;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import io.viewstamp.testkit.conformance.cases.Case;
+
+import java.util.ArrayList;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.testkit.conformance.ConformanceSuite.CaseResult;
@@ -18,9 +24,19 @@ class ConformanceTest {
         return Stream.concat(Stream.of("java"), ClientDirectories.listLanguages().stream());
     }
 
+    /** Reports a client that lacks a feature as a skipped test, with the names of its cases. */
     @ParameterizedTest
     @MethodSource("listClients")
-    void clientPassesEveryCase(String client) throws Exception {
+    void clientSupportsEveryCase(String client) throws IOException {
+        assumeThat(ConformanceSuite.listUnsupportedCases(ClientDirectories.CHECKOUT, client))
+                .extracting(Case::name)
+                .as("the unsupported cases of client=%s", client)
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listClients")
+    void clientPassesEverySupportedCase(String client) throws Exception {
         List<String> command = ConformanceSuite.findAdapterCommand(ClientDirectories.CHECKOUT, client);
         Process probe = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -33,8 +49,10 @@ class ConformanceTest {
                 .isZero();
 
         try (ConformanceSuite suite = new ConformanceSuite(command, Path.of("target/conformance", client))) {
-            List<CaseResult> results = suite.runCases(Cases.ALL, Defect.NONE, _ -> {});
-            assertThat(results).hasSameSizeAs(Cases.ALL);
+            List<Case> cases = new ArrayList<>(Cases.ALL);
+            cases.removeAll(ConformanceSuite.listUnsupportedCases(ClientDirectories.CHECKOUT, client));
+            List<CaseResult> results = suite.runCases(cases, Defect.NONE, _ -> {});
+            assertThat(results).hasSameSizeAs(cases);
             assertThat(results)
                     .filteredOn(result -> !result.violations().isEmpty())
                     .isEmpty();

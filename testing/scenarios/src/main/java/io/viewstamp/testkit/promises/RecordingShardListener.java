@@ -1,5 +1,15 @@
 package io.viewstamp.testkit.promises;
 
+import java.util.Set;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+import java.util.concurrent.Future;
+
+import java.util.concurrent.CompletionStage;
+
+import java.util.concurrent.CompletableFuture;
+
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.ShardListener;
@@ -31,8 +41,18 @@ final class RecordingShardListener implements ShardListener {
     private volatile boolean revoked;
     private volatile boolean replaced;
 
+    /** The shards with a preparation that neither a grant nor a discard has followed. */
+    private final Set<Integer> preparedShards = ConcurrentHashMap.newKeySet();
+
+    private final AtomicInteger unpreparedGrantCount = new AtomicInteger();
+    private final AtomicInteger discardCount = new AtomicInteger();
+
+    /** The result of every preparation. */
+    private final CompletableFuture<Void> warmUp;
+
     RecordingShardListener(
-            RunRecord record, RecordingNamespace namespace, String shardSet, String workerName, Leadership witness) {
+            RunRecord record, RecordingNamespace namespace, String shardSet, String workerName, Leadership witness, CompletableFuture<Void> warmUp) {
+        this.warmUp = warmUp;
         this.record = record;
         this.namespace = namespace;
         this.shardSet = shardSet;
@@ -41,7 +61,22 @@ final class RecordingShardListener implements ShardListener {
     }
 
     @Override
+    public CompletionStage<?> onPrepareAsync(int shard) {
+        preparedShards.add(shard);
+        return warmUp;
+    }
+
+    @Override
+    public void onDiscard(int shard) {
+        preparedShards.remove(shard);
+        discardCount.incrementAndGet();
+    }
+
+    @Override
     public void onAcquired(int shard, long token) {
+        if (!preparedShards.remove(shard) || warmUp.state() != Future.State.SUCCESS) {
+            unpreparedGrantCount.incrementAndGet();
+        }
         recordCallback(shard, true);
         GrantSampler sampler = new GrantSampler(record, namespace, FencingToken.forShard(shardSet, shard, token));
         sampler.takeSample(this::holdsGrants);
@@ -102,6 +137,18 @@ final class RecordingShardListener implements ShardListener {
 
     boolean hasFailedAcquisition() {
         return failedAcquisition;
+    }
+
+    int countPreparations() {
+        return preparedShards.size();
+    }
+
+    int getUnpreparedGrantCount() {
+        return unpreparedGrantCount.get();
+    }
+
+    int getDiscardCount() {
+        return discardCount.get();
     }
 
     void unblockReleases() {

@@ -1,5 +1,9 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.client.ShardSetConfiguration;
+
+import java.util.concurrent.CompletableFuture;
+
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardMembership;
@@ -38,7 +42,16 @@ final class ShardScenario {
             Promise.SHARD_CAPACITY,
             Promise.SHARD_LOADS,
             Promise.SHARD_KEY_HASHING,
-            Promise.SHARD_ACQUISITION_FAILURE);
+            Promise.SHARD_ACQUISITION_FAILURE,
+            Promise.SHARD_PREPARATION,
+            Promise.SHARD_PREPARATION_FAILURE,
+            Promise.SHARD_STANDBYS);
+
+    /** No fault outlasts these timeouts, so none ends a wait that a check relies on. */
+    private static final ShardOptions PREPARING = ShardOptions.defaults()
+            .withPreparation(true)
+            .withPreparationTimeout(Duration.ofHours(1))
+            .withLeaveTimeout(Duration.ofHours(1));
 
     /** Outlasts most faults, so that an operation has to complete across them. */
     static final Duration LONG_TTL = Duration.ofSeconds(30);
@@ -94,13 +107,14 @@ final class ShardScenario {
         try {
             cleanups.push(
                     connectClient().getNamespace().observeShardSet(shardSet, owners -> observedOwners = owners)::close);
-            Member first = joinSet("a", ttl, ShardOptions.defaults());
+            Member first = joinSet("a", ttl, promise == Promise.SHARD_STANDBYS ? PREPARING : ShardOptions.defaults());
             Member second = joinSet(
                     "b",
                     promise == Promise.SHARD_EVICTION ? ElectionWorkload.TTL : ttl,
                     switch (promise) {
                         case SHARD_RELEASE_TIMEOUT -> ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT);
                         case SHARD_RESERVATION -> ShardOptions.defaults().withRejoinTimeout(Duration.ofHours(1));
+                        case SHARD_STANDBYS -> PREPARING;
                         default -> ShardOptions.defaults();
                     });
             expectCondition(
@@ -119,6 +133,9 @@ final class ShardScenario {
                 case SHARD_LOADS -> checkLoads();
                 case SHARD_KEY_HASHING -> checkKeyHashing();
                 case SHARD_ACQUISITION_FAILURE -> checkAcquisitionFailure(first, second);
+                case SHARD_PREPARATION -> checkPreparation();
+                case SHARD_PREPARATION_FAILURE -> checkPreparationFailure(second);
+                case SHARD_STANDBYS -> checkStandbys(first, second);
                 default -> throw new IllegalArgumentException("promise=" + promise + " has no shard scenario");
             }
             expectCondition(
@@ -260,6 +277,72 @@ final class ShardScenario {
                         && IntStream.range(SHARD_COUNT, 2 * SHARD_COUNT).allMatch(healthy.membership()::isOwner));
     }
 
+    private void checkPreparation() {
+        Map<Integer, Long> tokens = getOwnedTokens();
+        applyChange(() -> admin.configure(ShardSetConfiguration.empty().withMaxMoves(1)));
+        CompletableFuture<Void> warmUp = new CompletableFuture<>();
+        Member added = joinSet("c", ttl, PREPARING, warmUp);
+        expectCondition(promise, "a preparation started", () -> added.listener().countPreparations() > 0);
+        Workers.sleepMillis(random.nextInt(2000));
+        boolean hasWaited = getOwnedTokens().equals(tokens) && added.listener().countPreparations() == 1;
+        warmUp.complete(null);
+        expectCondition(
+                promise,
+                "the shards moved one at a time, each after its preparation",
+                () -> added.countShards() == SHARD_COUNT / 3
+                        && added.listener().getUnpreparedGrantCount() == 0
+                        && hasWaited);
+
+        CompletableFuture<Void> successorWarmUp = new CompletableFuture<>();
+        Map<Integer, Long> leavingTokens = added.getTokens();
+        Member successor = joinSet("c", ttl, PREPARING, successorWarmUp);
+        var _ = added.membership().leaveAsync();
+        Workers.sleepMillis(random.nextInt(2000));
+        boolean hasServed = added.getTokens().equals(leavingTokens);
+        successorWarmUp.complete(null);
+        expectCondition(
+                promise,
+                "the leaving worker served until its successor had prepared",
+                () -> successor.getTokens().keySet().equals(leavingTokens.keySet())
+                        && successor.listener().getUnpreparedGrantCount() == 0
+                        && hasServed);
+    }
+
+    private void checkPreparationFailure(Member predecessor) {
+        Map<Integer, Long> tokens = getOwnedTokens();
+        for (String instanceId : List.of("b", "c")) {
+            Member broken = joinSet(
+                    instanceId,
+                    ttl,
+                    PREPARING,
+                    CompletableFuture.failedFuture(new IllegalStateException("injected failure of a preparation")));
+            expectCondition(promise, "a preparation failed", () -> broken.listener().getDiscardCount() > 0);
+            broken.membership().leave();
+        }
+        Workers.sleepMillis(random.nextInt(2000));
+        boolean hasMoved = !getOwnedTokens().equals(tokens) || predecessor.listener().isReplaced();
+        expectCondition(promise, "the owners kept their shards", () -> !hasMoved);
+    }
+
+    private void checkStandbys(Member standby, Member failing) {
+        applyChange(() -> admin.configure(ShardSetConfiguration.empty().withStandbyCount(1)));
+        expectCondition(
+                promise,
+                "every shard has a complete standby",
+                () -> cluster.getClient().getNamespace(TestCluster.WIDE).getShardSet(shardSet).getMembersList().stream()
+                        .allMatch(member -> member.getStandbyShardCount() == SHARD_COUNT / 2));
+        // Without standbys this worker would get the shards, because it has none.
+        Member idle = joinSet("c", ttl, PREPARING.withVersion("other"), new CompletableFuture<>());
+        int unpreparedCount = standby.listener().getUnpreparedGrantCount();
+        var _ = failing.membership().leaveAfterFailureAsync();
+        expectCondition(
+                promise,
+                "the failed worker's shards went to their standby",
+                () -> standby.countShards() == SHARD_COUNT
+                        && standby.listener().getUnpreparedGrantCount() == unpreparedCount
+                        && idle.listener().getUnpreparedGrantCount() == 0);
+    }
+
     private RecordingNamespace connectClient() {
         String label = PromiseRun.CLIENT_NAMES.get(random.nextInt(PromiseRun.CLIENT_NAMES.size()));
         ViewstampClient client = cluster.newProxiedClientBuilder(label).build();
@@ -267,7 +350,17 @@ final class ShardScenario {
         return new RecordingNamespace(record, label + record.createId(), client.getNamespace(TestCluster.WIDE));
     }
 
+    /** The worker prepares only if {@code options} say so, and then at once. */
     private Member joinSet(String instanceId, Duration sessionTtl, ShardOptions options) {
+        return joinSet(
+                instanceId,
+                sessionTtl,
+                options.withPreparation(options.getPreparation().orElse(false)),
+                CompletableFuture.completedFuture(null));
+    }
+
+    private Member joinSet(
+            String instanceId, Duration sessionTtl, ShardOptions options, CompletableFuture<Void> warmUp) {
         RecordingNamespace namespace = connectClient();
         ServiceProbe probe = new ServiceProbe();
         probe.startWrites(namespace.getNamespace());
@@ -275,13 +368,20 @@ final class ShardScenario {
         Session session = namespace.getNamespace().openSession(sessionTtl);
         Leadership witness = session.campaign("witness-" + session.getId(), "");
         String name = namespace.getClientName();
-        RecordingShardListener listener = new RecordingShardListener(record, namespace, shardSet, name, witness);
+        RecordingShardListener listener = new RecordingShardListener(record, namespace, shardSet, name, witness, warmUp);
         cleanups.push(listener::unblockReleases);
         members.add(new Member(
                 session.joinShardSet(shardSet, SHARD_COUNT, name, options.withInstanceId(instanceId), listener),
                 listener,
                 sessionTtl,
                 probe));
+        ShardMembership membership = members.getLast().membership();
+        if (options.getLeaveTimeout().isPresent()) {
+            // The close of the client would wait for successors that may never prepare.
+            cleanups.push(() -> {
+                var _ = membership.leaveAfterFailureAsync();
+            });
+        }
         return members.getLast();
     }
 

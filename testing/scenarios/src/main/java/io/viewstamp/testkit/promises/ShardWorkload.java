@@ -1,5 +1,9 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.client.ShardOptions;
+
+import java.util.concurrent.CompletableFuture;
+
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardMembership;
@@ -31,8 +35,13 @@ final class ShardWorkload {
                 return;
             }
             RecordingShardListener listener = createListener(witness.get());
+            ShardOptions options = ShardOptions.defaults()
+                    .withParallelCallbacks(false)
+                    .withResizeAccepted(false)
+                    .withPreparation(random.nextBoolean())
+                    .withLeaveTimeout(TIMEOUT);
             ShardMembership membership =
-                    session.joinShardSet(SHARD_SET, SHARD_COUNT, namespace.getClientName(), listener);
+                    session.joinShardSet(SHARD_SET, SHARD_COUNT, namespace.getClientName(), options, listener);
             long endNanos = record.getNanos() + TimeUnit.MILLISECONDS.toNanos(random.nextInt(8000));
             while (workers.isRunning() && record.getNanos() < endNanos) {
                 listener.sampleOwnership(membership);
@@ -43,7 +52,7 @@ final class ShardWorkload {
     }
 
     private RecordingShardListener createListener(Leadership witness) {
-        return new RecordingShardListener(record, namespace, SHARD_SET, namespace.getClientName(), witness);
+        return new RecordingShardListener(record, namespace, SHARD_SET, namespace.getClientName(), witness, CompletableFuture.completedFuture(null));
     }
 
     /** Requires that all other workers have ended, so that a new member must receive every shard. */

@@ -1,5 +1,9 @@
 package io.viewstamp.simulator.workload;
 
+import java.util.concurrent.CompletionStage;
+
+import java.util.concurrent.CompletableFuture;
+
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.client.Leadership;
@@ -27,6 +31,7 @@ final class ShardProcess implements ShardListener {
     private final Recorder recorder;
     private final ShardOptions options;
     private final Set<Integer> runningShards = new TreeSet<>();
+    private final Set<Integer> preparedShards = new TreeSet<>();
     private @Nullable Session session;
     private @Nullable ShardMembership membership;
 
@@ -37,6 +42,9 @@ final class ShardProcess implements ShardListener {
 
     /** Until this time, {@link #onAcquired} throws. */
     long failureEndNanos;
+
+    /** Until this time, each preparation fails or never completes. */
+    long preparationFailureEndNanos;
 
     private boolean isStopping;
 
@@ -57,7 +65,12 @@ final class ShardProcess implements ShardListener {
                 .withRejoinTimeout(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(3000)))
                 .withReleaseTimeout(Duration.ofMillis(random.nextInt(100, 1000)))
                 .withParallelCallbacks(drawPercent(random, 70))
-                .withResizeAccepted(drawPercent(random, 80));
+                .withResizeAccepted(drawPercent(random, 80))
+                .withPreparation(drawPercent(random, 60))
+                .withPreparationTimeout(Duration.ofMillis(random.nextInt(1000, 3000)))
+                .withLeaveTimeout(Duration.ofMillis(drawPercent(random, 30) ? 0 : random.nextInt(5000)))
+                .withZone("z" + random.nextInt(2))
+                .withVersion(drawPercent(random, 80) ? "1" : "2");
         return drawPercent(random, 20) ? options.withMaxShards(random.nextInt(1, 4)) : options;
     }
 
@@ -127,10 +140,39 @@ final class ShardProcess implements ShardListener {
         }
     }
 
+    boolean isPrepared(int shard) {
+        return preparedShards.contains(shard);
+    }
+
+    @Override
+    public CompletionStage<?> onPrepareAsync(int shard) {
+        sampleOwnership();
+        checkInvariant(
+                !runningShards.contains(shard) && preparedShards.add(shard),
+                "prepares shard " + shard + ", which it has prepared or acquired");
+        CompletableFuture<Void> warmUp = new CompletableFuture<>();
+        if (process.scheduler.getNowNanos() >= preparationFailureEndNanos) {
+            process.scheduleTask(1, 800, () -> warmUp.complete(null));
+        } else if (process.random.nextBoolean()) {
+            process.scheduler.incrementCounter("shards.prepare_failed");
+            throw new InjectedListenerException("injected failure of the preparation of shard " + shard);
+        }
+        return warmUp;
+    }
+
+    @Override
+    public void onDiscard(int shard) {
+        process.scheduler.incrementCounter("shards.discarded");
+        checkInvariant(preparedShards.remove(shard), "discards shard " + shard + " without having prepared it");
+    }
+
     @Override
     public void onAcquired(int shard, long token) {
         sampleOwnership();
         reportLoads();
+        if (preparedShards.remove(shard)) {
+            process.scheduler.incrementCounter("shards.acquired_after_preparation");
+        }
         checkInvariant(runningShards.add(shard), "acquires shard " + shard + " twice");
         if (process.scheduler.getNowNanos() < failureEndNanos) {
             process.scheduler.incrementCounter("shards.acquire_failed");
@@ -141,6 +183,9 @@ final class ShardProcess implements ShardListener {
     @Override
     public void onReleased(int shard, LossReason reason) {
         sampleOwnership();
+        if (isStopping && reason == LossReason.RELEASE_REQUESTED) {
+            process.scheduler.incrementCounter("shards.served_while_closing");
+        }
         checkInvariant(runningShards.remove(shard), "releases shard " + shard + " without having acquired it");
     }
 

@@ -1,5 +1,13 @@
 package io.viewstamp.simulator.workload;
 
+import io.viewstamp.client.ShardSetConfiguration;
+
+import io.viewstamp.protocol.ShardSetInfo;
+
+import java.util.stream.Collectors;
+
+import java.util.Set;
+
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
 
@@ -38,9 +46,12 @@ final class ShardWorkload {
         CRASH,
         PAUSE,
         FAILING_ACQUISITIONS,
+        FAILING_PREPARATIONS,
         SLOW_RELEASE,
         HUNG_RELEASE,
         LOAD_SHIFT,
+        PAUSED_LEAVE,
+        CONFIGURE,
         RESIZE,
         MOVE,
         PIN,
@@ -69,6 +80,7 @@ final class ShardWorkload {
     private final OwnerTableChecker tableChecker = new OwnerTableChecker(MAX_SHARD_COUNT);
     private @Nullable ShardOwners observedOwners;
     private @Nullable ShardSetStatus status;
+    private ShardSetInfo info = ShardSetInfo.getDefaultInstance();
     private boolean faultsActive = true;
 
     ShardWorkload(Cluster cluster, String namespace, List<String> hosts, ClientProcess operator, Recorder recorder) {
@@ -95,7 +107,7 @@ final class ShardWorkload {
         tableChecker.addTable(owners);
     }
 
-    private void startProcess(String host) {
+    private ShardProcess startProcess(String host) {
         ShardProcess started = new ShardProcess(
                 this,
                 new ClientProcess(cluster, host, Duration.ofSeconds(3), random.split()),
@@ -105,6 +117,7 @@ final class ShardWorkload {
         startedProcesses.add(started);
         runningProcesses.add(started);
         started.openSession();
+        return started;
     }
 
     /** Ends a process and, like a supervisor, starts another if it was the last of its instance. */
@@ -148,6 +161,21 @@ final class ShardWorkload {
             case CRASH -> terminateProcess(target);
             case PAUSE -> target.process.process.pause(durationNanos);
             case FAILING_ACQUISITIONS -> target.failureEndNanos = scheduler.getNowNanos() + durationNanos;
+            case FAILING_PREPARATIONS -> {
+                ShardProcess failing = random.nextBoolean() ? target : startProcess(target.instanceId);
+                failing.preparationFailureEndNanos = scheduler.getNowNanos() + durationNanos;
+            }
+            // The session expires while its close waits for successors, and the grants must end by the deadline.
+            case PAUSED_LEAVE -> {
+                runEvent(Event.RESTART, target);
+                operator.scheduleTask(3, 100, () -> target.process.process.pause(durationNanos));
+            }
+            case CONFIGURE ->
+                countSuccess(
+                        event,
+                        admin.configureAsync(ShardSetConfiguration.empty()
+                                .withStandbyCount(random.nextInt(3))
+                                .withMaxMoves(random.nextInt(3))));
             case SLOW_RELEASE -> {
                 target.process.delayCallbacks(durationNanos);
                 runEvent(drawElement(random, List.of(Event.DEPLOY, Event.RESTART, Event.DRAIN, Event.RESIZE)), target);
@@ -186,6 +214,9 @@ final class ShardWorkload {
     }
 
     void readStatus() {
+        if (!faultsActive) {
+            operator.onCompletion(operatorNamespace.getShardSetAsync(SHARD_SET), read -> info = read, _ -> {});
+        }
         Consumer<ShardSetStatus> consumer = faultsActive ? tableChecker::addStatus : read -> status = read;
         operator.onCompletion(operatorNamespace.listShardSetsAsync(), this::countStuckWorkers, _ -> {});
         operator.onCompletion(
@@ -239,7 +270,24 @@ final class ShardWorkload {
                         + observedToken);
             }
         }
+        for (int index = 0; index < info.getShardsCount(); index++) {
+            if (!arePreparationsSettled(index)) {
+                missing.add("complete preparations of shard=" + index + " in exactly the processes that the set lists: "
+                        + info.getShards(index));
+            }
+        }
         return missing;
+    }
+
+    private boolean arePreparationsSettled(int index) {
+        List<ShardSetInfo.Shard.Preparation> preparations = info.getShards(index).getPreparationsList();
+        Set<String> listedNames = preparations.stream()
+                .map(preparation -> info.getMembers(preparation.getWorkerIndex()).getValue().toStringUtf8())
+                .collect(Collectors.toSet());
+        return preparations.size() <= info.getSettings().getStandbyCount()
+                && preparations.stream().allMatch(ShardSetInfo.Shard.Preparation::getComplete)
+                && runningProcesses.stream()
+                        .allMatch(running -> running.isPrepared(index) == listedNames.contains(running.name));
     }
 
     private static boolean isSettled(ShardSetStatus.Worker worker) {

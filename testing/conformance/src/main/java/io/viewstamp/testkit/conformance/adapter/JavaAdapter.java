@@ -257,7 +257,22 @@ public final class JavaAdapter {
     }
 
     private CompletableFuture<Worker> joinShardSet(JsonNode command, RemoteShardListener listener) {
-        ShardOptions options = ShardOptions.defaults();
+        ShardOptions options =
+                ShardOptions.defaults().withPreparation(command.path("prepare").asBoolean());
+        if (command.has("preparation_timeout_ms")) {
+            options = options.withPreparationTimeout(
+                    Duration.ofMillis(command.path("preparation_timeout_ms").asLong()));
+        }
+        if (command.has("leave_timeout_ms")) {
+            options = options.withLeaveTimeout(
+                    Duration.ofMillis(command.path("leave_timeout_ms").asLong()));
+        }
+        if (command.has("zone")) {
+            options = options.withZone(command.path("zone").asText());
+        }
+        if (command.has("version")) {
+            options = options.withVersion(command.path("version").asText());
+        }
         if (command.has("instance_id")) {
             options = options.withInstanceId(command.path("instance_id").asText());
         }

@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.conformance.adapter;
 
+import java.util.HashMap;
+
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import java.util.Map;
@@ -20,13 +22,23 @@ final class RemoteShardListener implements ShardListener {
     }
 
     @Override
+    public void onPrepare(int shard) {
+        runCallback("prepare", shard, Map.of());
+    }
+
+    @Override
+    public void onDiscard(int shard) {
+        runCallback("discard", shard, Map.of());
+    }
+
+    @Override
     public void onAcquired(int shard, long token) {
-        runCallback("acquired", shard, "token", token);
+        runCallback("acquired", shard, Map.of("token", token));
     }
 
     @Override
     public void onReleased(int shard, LossReason reason) {
-        runCallback("released", shard, "reason", JsonCodec.encodeName(reason));
+        runCallback("released", shard, Map.of("reason", JsonCodec.encodeName(reason)));
     }
 
     @Override
@@ -38,11 +50,13 @@ final class RemoteShardListener implements ShardListener {
         Objects.requireNonNull(runningCallbacks.remove(callbackId)).complete(fails);
     }
 
-    private void runCallback(String type, int shard, String field, Object value) {
+    private void runCallback(String type, int shard, Map<String, Object> fields) {
         int callbackId = lastCallbackId.incrementAndGet();
         CompletableFuture<Boolean> fails = new CompletableFuture<>();
         runningCallbacks.put(callbackId, fails);
-        events.accept(Map.of("type", type, "callback", callbackId, "shard", shard, field, value));
+        Map<String, Object> event = new HashMap<>(fields);
+        event.putAll(Map.of("type", type, "callback", callbackId, "shard", shard));
+        events.accept(event);
         if (fails.join()) {
             throw new IllegalStateException("the suite fails the callback of shard=" + shard);
         }

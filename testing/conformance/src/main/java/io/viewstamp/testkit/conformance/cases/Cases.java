@@ -35,6 +35,9 @@ public final class Cases {
             new Case("shard-replacement", ShardCases::checkReplacement),
             new Case("shard-loads", LoadCases::checkLoads),
             new Case("shard-observation", ShardCases::checkObservation),
+            new Case("shard-preparation", PreparationCases::checkPreparation),
+            new Case("shard-standbys", PreparationCases::checkStandbys),
+            new Case("shard-leave-timeout", PreparationCases::checkLeaveTimeout),
             new Case("node-faults", NodeFaultCase::checkNodeFaults, true));
 
     private Cases() {}
