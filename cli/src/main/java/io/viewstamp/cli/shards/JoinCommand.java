@@ -1,5 +1,7 @@
 package io.viewstamp.cli.shards;
 
+import java.util.concurrent.CompletionStage;
+
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
@@ -46,6 +48,8 @@ import picocli.CommandLine.Parameters;
             "  {\"event\": \"released\", \"shard\": 3}",
             "With --wait-ready it prints {\"event\": \"ready\"} once it can take shards. With --heartbeat-timeout it answers"
                     + " each {\"event\": \"heartbeat\"} with the same.",
+            "With --prepare it also gets {\"event\": \"prepare\", \"shard\": 3}, loads the shard, and answers \"prepared\" or"
+                    + " \"prepare_failed\" with the shard. \"acquired\" or \"discard\" follows, possibly before the answer.",
             "SIGTERM and SIGINT hand the shards over and then close COMMAND's input. So does a successor with the same"
                     + " --instance-id; the exit code is then 0. COMMAND is killed before a shard that it has not"
                     + " released can move; the exit code is then 3."
@@ -118,6 +122,7 @@ final class JoinCommand extends ClientCommand {
             throw e;
         } finally {
             worker.terminateTree();
+            resignShards();
             client.close();
             drainOutput(worker);
         }
@@ -138,6 +143,18 @@ final class JoinCommand extends ClientCommand {
     private void leaveAfterFailure() {
         if (latestMember != null) {
             var _ = latestMember.membership().leaveAfterFailureAsync();
+        }
+    }
+
+    /** Nothing serves the shards once COMMAND has ended, so the leave must not wait for their successors. */
+    private void resignShards() {
+        if (latestMember != null) {
+            ShardMembership membership = latestMember.membership();
+            membership.getOwnedShards().stream()
+                    .flatMap(shard -> membership.getOwnership(shard).stream())
+                    .forEach(ownership -> {
+                        var _ = ownership.resignAsync();
+                    });
         }
     }
 
@@ -224,6 +241,16 @@ final class JoinCommand extends ClientCommand {
 
     private ShardListener createListener(Session session) {
         return new ShardListener() {
+            @Override
+            public CompletionStage<?> onPrepareAsync(int shard) {
+                return started.join().prepareShard(session, shard);
+            }
+
+            @Override
+            public void onDiscard(int shard) {
+                started.join().discardShard(session, shard);
+            }
+
             @Override
             public void onAcquired(int shard, long token) {
                 started.join().acquireShard(session, shard, token);

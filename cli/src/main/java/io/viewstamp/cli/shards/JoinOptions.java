@@ -69,6 +69,35 @@ final class JoinOptions {
     @Nullable
     Duration heartbeatTimeout;
 
+    @Option(names = "--prepare", description = "COMMAND loads a shard before it gets it, and can be a standby.")
+    boolean prepare;
+
+    @Option(
+            names = "--prepare-timeout",
+            paramLabel = "DURATION",
+            description = "How long COMMAND may take to complete its next preparation. Default: 60s.")
+    @Nullable
+    Duration prepareTimeout;
+
+    @Option(
+            names = "--leave-timeout",
+            paramLabel = "DURATION",
+            description = "How long COMMAND goes on serving after SIGTERM while successors prepare. Default: 20s with"
+                    + " --prepare, and otherwise 0s.")
+    @Nullable
+    Duration leaveTimeout;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The standbys of its shards are in another zone.")
+    @Nullable
+    String zone;
+
+    @Option(
+            names = "--worker-version",
+            paramLabel = "V",
+            description = "While versions differ, a new worker waits up to 30s for the shards of one that leaves.")
+    @Nullable
+    String workerVersion;
+
     /** Throws a usage error that names the first invalid option. */
     ShardOptions toShardOptions() {
         checkRange("--shards", shardCount, 1, Limits.MAX_SHARD_COUNT);
@@ -86,7 +115,7 @@ final class JoinOptions {
         if (workerName.isEmpty()) {
             throw CommandException.ofUsage("--worker is empty");
         }
-        ShardOptions options = ShardOptions.defaults()
+        ShardOptions options = createHandoffOptions()
                 .withWeight(checkRange("--weight", weight, 1, Limits.MAX_WORKER_WEIGHT))
                 .withRejoinTimeout(rejoinTimeout)
                 .withKeyHashing(keyHashing)
@@ -102,5 +131,29 @@ final class JoinOptions {
         return maxShards == null
                 ? options
                 : options.withMaxShards(checkRange("--max-shards", maxShards, 1, Limits.MAX_SHARD_COUNT));
+    }
+
+    private ShardOptions createHandoffOptions() {
+        ShardOptions options = ShardOptions.defaults().withPreparation(prepare);
+        if (prepareTimeout != null) {
+            if (!prepare) {
+                throw CommandException.ofUsage("--prepare-timeout needs --prepare");
+            }
+            Durations.checkRange("--prepare-timeout", prepareTimeout, 1, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+            options = options.withPreparationTimeout(prepareTimeout);
+        }
+        if (leaveTimeout != null) {
+            Durations.checkRange("--leave-timeout", leaveTimeout, 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+            options = options.withLeaveTimeout(leaveTimeout);
+        }
+        if (zone != null) {
+            checkRange("--zone length", zone.length(), 1, Limits.MAX_WORKER_LABEL_CHARS);
+            options = options.withZone(zone);
+        }
+        if (workerVersion != null) {
+            checkRange("--worker-version length", workerVersion.length(), 1, Limits.MAX_WORKER_LABEL_CHARS);
+            options = options.withVersion(workerVersion);
+        }
+        return options;
     }
 }

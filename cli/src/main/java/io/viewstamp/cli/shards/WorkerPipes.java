@@ -65,6 +65,11 @@ final class WorkerPipes {
                 + "\"}");
     }
 
+    /** Sends an event that has no field but {@code shard}. */
+    void sendEvent(String name, int shard) {
+        sendLine("{\"event\": \"" + name + "\", \"shard\": " + shard + "}");
+    }
+
     void sendHeartbeat() {
         sendLine("{\"event\": \"heartbeat\"}");
     }

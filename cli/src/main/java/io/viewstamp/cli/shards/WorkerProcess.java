@@ -1,5 +1,9 @@
 package io.viewstamp.cli.shards;
 
+import java.util.concurrent.CompletionStage;
+
+import java.util.HashMap;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
@@ -32,6 +36,9 @@ final class WorkerProcess {
     /** The fraction of the TTL that COMMAND then has to answer. */
     private static final double RESPONSE_MARGIN = 0.15;
 
+    /** The callbacks of two sessions are not ordered, so a preparation names its own. */
+    private record Preparation(Session session, CompletableFuture<Void> answered) {}
+
     private final long noDeadlineNanos =
             System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
     private final JoinOptions options;
@@ -47,6 +54,14 @@ final class WorkerProcess {
 
     /** That of the oldest release. COMMAND may handle one event at a time, so a timeout starts once all earlier releases are answered. */
     private long releaseDeadlineNanos;
+
+    /** By shard, from the "prepare" event until "acquired" or "discard". */
+    private final Map<Integer, Preparation> preparations = new HashMap<>();
+
+    private int unansweredPrepareCount;
+
+    /** The unanswered "prepare" events that precede a release, and whose answers therefore restart its timeout. */
+    private int precedingPrepareCount;
 
     /** The session of the held shards. */
     private @Nullable Session session;
@@ -82,6 +97,32 @@ final class WorkerProcess {
         return isReady;
     }
 
+    /** The result completes with the answer of COMMAND. */
+    synchronized CompletionStage<Void> prepareShard(Session preparingSession, int shard) {
+        Preparation preparation = new Preparation(preparingSession, new CompletableFuture<>());
+        if (preparations.put(shard, preparation) != null) {
+            sendDiscard(shard);
+        }
+        unansweredPrepareCount++;
+        pipes.sendEvent("prepare", shard);
+        return preparation.answered();
+    }
+
+    synchronized void discardShard(Session preparingSession, int shard) {
+        Preparation preparation = preparations.get(shard);
+        if (preparation != null && preparation.session().equals(preparingSession)) {
+            preparations.remove(shard);
+            sendDiscard(shard);
+        }
+    }
+
+    private void sendDiscard(int shard) {
+        pipes.sendEvent("discard", shard);
+        if (heartbeats != null) {
+            heartbeats.onEventSent();
+        }
+    }
+
     synchronized void acquireShard(Session grantSession, int shard, long token) {
         if (terminated) {
             return;
@@ -90,6 +131,7 @@ final class WorkerProcess {
             throw new IllegalStateException("the session's deadline passed before shard=" + shard + " was started");
         }
         session = grantSession;
+        preparations.remove(shard);
         heldShards.add(shard);
         if (heldShards.size() == 1) {
             updateDeadline();
@@ -110,6 +152,7 @@ final class WorkerProcess {
                 return;
             }
             releases.put(shard, answered);
+            precedingPrepareCount = unansweredPrepareCount;
             if (releases.size() == 1) {
                 startReleaseTimeout();
                 updateDeadline();
@@ -185,6 +228,8 @@ final class WorkerProcess {
             onReleased(shard.intValue());
         } else if (name.equals("load")) {
             loads.handleEvent(event);
+        } else if ((name.equals("prepared") || name.equals("prepare_failed")) && shard.isInt() && options.prepare) {
+            onPrepareAnswered(shard.intValue(), name.equals("prepared"));
         } else if (name.equals("ready") && options.waitReady) {
             markReady();
         } else if (name.equals("heartbeat") && options.heartbeatTimeout != null) {
@@ -206,6 +251,24 @@ final class WorkerProcess {
     private synchronized void onHeartbeat() {
         if (heartbeats != null) {
             heartbeats.onHeartbeat();
+        }
+    }
+
+    /** The answer to a preparation that has ended only shows that COMMAND makes progress. */
+    private synchronized void onPrepareAnswered(int shard, boolean isPrepared) {
+        unansweredPrepareCount = Math.max(0, unansweredPrepareCount - 1);
+        if (heartbeats != null) {
+            heartbeats.onAnswer();
+        }
+        if (precedingPrepareCount > 0 && !process.hasDeadlinePassed()) {
+            precedingPrepareCount--;
+            startReleaseTimeout();
+        }
+        Preparation preparation = preparations.get(shard);
+        if (preparation != null && isPrepared) {
+            preparation.answered().complete(null);
+        } else if (preparation != null) {
+            preparation.answered().completeExceptionally(new IllegalStateException("COMMAND answered prepare_failed"));
         }
     }
 
