@@ -90,6 +90,10 @@ public final class ShardApplication implements AutoCloseable {
         });
     }
 
+    public synchronized boolean isPrepared(int shard) {
+        return warmUps.containsKey(shard) && warmUps.get(shard).isDone();
+    }
+
     /** Drops the state of {@code shard}, so that the next grant needs a warm-up again. */
     public synchronized void discard(int shard) {
         warmUps.remove(shard);

@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.worker;
 
+import java.util.ArrayList;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,7 +34,7 @@ public final class SupervisedWorker {
 
     /** Returns the arguments of {@code viewstamp} that precede this command. */
     public static List<String> listJoinArguments(WorkerSettings settings) {
-        return List.of(
+        List<String> arguments = new ArrayList<>(List.of(
                 "shards",
                 "join",
                 NamespacePlan.SHARD_SET,
@@ -40,8 +42,13 @@ public final class SupervisedWorker {
                 "--namespace=" + OwnershipWorkload.NAMESPACE,
                 "--shards=" + settings.workload().shardCount(),
                 "--worker=" + settings.name(),
-                "--ttl=" + settings.workload().ttlMillis() + "ms",
-                "--");
+                "--ttl=" + settings.workload().ttlMillis() + "ms"));
+        if (settings.prepares()) {
+            arguments.addAll(List.of(
+"--prepare", "--zone=" + settings.zone(), "--worker-version=" + settings.version()));
+        }
+        arguments.add("--");
+        return arguments;
     }
 
     /** The argument is a {@link WorkerSettings}. */
@@ -63,6 +70,17 @@ public final class SupervisedWorker {
                 application.acquire(shard, event.path("token").asLong(), pauses.createDeadline());
                 application.getReportedLoad(shard).ifPresent(load -> sendLoad(shard, load));
             }
+            case "prepare" ->
+                application
+                        .prepare(shard)
+                        .thenRun(() -> {
+                            // The answer to a discarded preparation would complete a later one too early.
+                            if (application.isPrepared(shard)) {
+                                sendEvent("prepared", shard);
+                            }
+                        })
+                        .exceptionally(Futures::exitOnFailure);
+            case "discard" -> application.discard(shard);
             case "release" ->
                 application
                         .release(shard, event.path("reason").asText().equals("handoff"))

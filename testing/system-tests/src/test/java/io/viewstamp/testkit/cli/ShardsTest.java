@@ -1,5 +1,9 @@
 package io.viewstamp.testkit.cli;
 
+import io.viewstamp.client.ShardSetStatus;
+
+import io.viewstamp.protocol.ShardSetInfo;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -56,6 +60,18 @@ class ShardsTest {
                 echo '{"event": "heartbeat"}'
               else
             """);
+    /** As {@link #WORKER}, and also prints "prepare SHARD" and "discard SHARD". The argument is its answer to "prepare". */
+    private static final String PREPARING_WORKER = """
+            while IFS=' ,:{}' read -r _ _ event _ shard _; do
+              echo "${event//\\"/} $shard"
+              case $event in
+                '"release"') echo '{"event": "released", "shard": '$shard'}' ;;
+                '"prepare"') %s ;;
+              esac
+            done
+            """;
+
+    private static final String PREPARED = "echo '{\"event\": \"prepared\", \"shard\": '$shard'}'";
 
     private static LocalCluster cluster;
     private final CommandRunner cli = new CommandRunner(cluster.getEndpoints());
@@ -162,6 +178,24 @@ class ShardsTest {
 
         expectLines(first, "handoff 0");
         expectLines(slow, "acquired 0");
+    void brokenSuccessorLeavesTheShardWithItsPredecessorAndAWorkingOnePreparesIt() throws Exception {
+        String options = "prepared --shards 1 --instance-id pod --prepare --worker ";
+        Process first = startWorker(options + "v1", PREPARING_WORKER.formatted(PREPARED));
+        expectLines(first, "acquired 0");
+        Process broken =
+                startWorker(options + "v2", PREPARING_WORKER.formatted(PREPARED.replace("prepared", "prepare_failed")));
+        expectLines(broken, "prepare 0");
+        expectLines(broken, "discard 0");
+        Signal.TERM.sendToProcess(broken.pid());
+        assertThat(broken.waitFor()).isZero();
+        assertThat(namespace.getShardSetStatus("prepared").workers())
+                .singleElement()
+                .matches(worker -> worker.name().equals("v1") && worker.state() == ShardSetStatus.WorkerState.ACTIVE);
+
+        Process working = startWorker(options + "v3", PREPARING_WORKER.formatted(PREPARED));
+        expectLines(working, "prepare 0");
+        expectLines(working, "acquired 0");
+        expectLines(first, "release 0");
         assertThat(first.waitFor()).isZero();
     }
 
@@ -182,6 +216,65 @@ class ShardsTest {
         expectLines(startWorker("frozen --shards 1 --worker b", WORKER), "acquired 0");
         assertThat(command.isAlive()).isFalse();
         assertThat(frozen.waitFor()).isEqualTo(3);
+    void standbyGetsTheShardOfACommandThatExitsDuringItsWarmUp() throws Exception {
+        cli.run("shards configure standby --standbys 1").getText();
+        cli.run("shards configure standby --max-moves 3").getText();
+        // This command exits with 0 on SIGUSR1. Its leave must not wait for the standby, which never answers.
+        Process owner = startWorker(
+                "standby --shards 1 --worker a --prepare --zone z1 --worker-version 1 --leave-timeout 1h",
+                "trap 'exit 0' USR1; " + PREPARING_WORKER.formatted(PREPARED));
+        expectLines(owner, "acquired 0");
+        Process standby = startWorker(
+                "standby --shards 1 --worker b --prepare --prepare-timeout 1h --zone z2 --worker-version 2",
+                PREPARING_WORKER.formatted(":"));
+        expectLines(standby, "prepare 0");
+        ShardSetInfo info = namespace.getShardSet("standby");
+        assertThat(List.of(info.getSettings().getStandbyCount(), info.getSettings().getMaxMoves()))
+                .containsExactly(1, 3);
+        assertThat(info.getMembersList())
+                .extracting(member -> member.getZone() + "/" + member.getVersion())
+                .containsExactly("z1/1", "z2/2");
+
+        Signal.USR1.sendToProcess(owner.pid());
+
+        expectLines(standby, "acquired 0");
+        assertThat(owner.waitFor()).isZero();
+    }
+
+    @Test
+    void answersToEarlierPreparationsRestartTheReleaseTimeout() throws Exception {
+        int shardCount = 200;
+        // The preparations take at least 8 s in total, and precede the release in the command's input.
+        Process worker = startWorker(
+                "queued --shards " + shardCount + " --worker serial --prepare --release-timeout 5s --leave-timeout 0s",
+                PREPARING_WORKER.formatted("sleep 0.08; " + PREPARED));
+        expectLineCount(worker, "acquired", shardCount);
+        startWorker("queued --shards " + shardCount + " --worker plain", WORKER);
+        expectLineCount(worker, "release", shardCount / 2);
+        cli.run("shards configure queued --standbys 1").getText();
+        expectLineCount(worker, "prepare", 1);
+
+        Signal.TERM.sendToProcess(worker.pid());
+
+        assertThat(worker.waitFor()).isZero();
+    }
+
+    private static void expectLineCount(Process worker, String prefix, int count) throws Exception {
+        for (int index = 0; index < count; index++) {
+            assertThat(CommandRunner.readLine(worker)).startsWith(prefix);
+        }
+    }
+
+    @Test
+    void invalidHandoffOptionsAreNamed() {
+        cli.run("shards configure invalid").assertFailure(2, "--standbys");
+        cli.run("shards configure invalid --standbys -1").assertFailure(2, "--standbys -1");
+        cli.run("shards configure invalid --standbys 1 --max-moves 65537").assertFailure(2, "--max-moves 65537");
+        String join = "shards join invalid --shards 1 --worker w ";
+        cli.run(join + "--zone= -- true").assertFailure(2, "--zone");
+        cli.run(join + "--worker-version " + "v".repeat(257) + " -- true").assertFailure(2, "--worker-version");
+        cli.run(join + "--prepare-timeout 1s -- true").assertFailure(2, "--prepare");
+        cli.run(join + "--leave-timeout 25h -- true").assertFailure(2, "--leave-timeout");
     }
 
     @Test
