@@ -1,5 +1,7 @@
 package io.viewstamp.cli.shards;
 
+import picocli.CommandLine.ITypeConverter;
+
 import static io.viewstamp.cli.shards.ShardsCommands.checkRange;
 
 import io.viewstamp.cli.command.CommandException;
@@ -14,6 +16,14 @@ import picocli.CommandLine.Option;
 final class JoinOptions {
     /** Keeps the set from reporting a shard as stuck while the COMMAND that did not release it is being killed. */
     private static final Duration KILL_DURATION = Duration.ofSeconds(1);
+
+    /** Unlike the default converter, accepts 0. */
+    static final class LeaveTimeoutConverter implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return Durations.parseInRange(text, Duration.ZERO, Duration.ofMillis(Limits.MAX_SHARD_TIMEOUT_MILLIS));
+        }
+    }
 
     @Option(names = "--shards", required = true, paramLabel = "N", description = "The set's shard count.")
     int shardCount;
@@ -81,6 +91,7 @@ final class JoinOptions {
 
     @Option(
             names = "--leave-timeout",
+            converter = LeaveTimeoutConverter.class,
             paramLabel = "DURATION",
             description = "How long COMMAND goes on serving after SIGTERM while successors prepare. Default: 20s with"
                     + " --prepare, and otherwise 0s.")
@@ -143,7 +154,6 @@ final class JoinOptions {
             options = options.withPreparationTimeout(prepareTimeout);
         }
         if (leaveTimeout != null) {
-            Durations.checkRange("--leave-timeout", leaveTimeout, 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
             options = options.withLeaveTimeout(leaveTimeout);
         }
         if (zone != null) {
