@@ -238,7 +238,9 @@ class ShardPreparationTest extends ScriptedTest implements ShardListener {
     @Test
     void invalidOptionsAreNamed() {
         ShardOptions options = ShardOptions.defaults();
-        assertThatIllegalArgumentException().isThrownBy(() -> options.withZone("")).withMessageContaining("zone");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> options.withZone(""))
+                .withMessageContaining("zone");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> options.withVersion("v".repeat(257)))
                 .withMessageContaining("version");

@@ -1,7 +1,5 @@
 package io.viewstamp.cli.shards;
 
-import java.util.concurrent.CompletionStage;
-
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

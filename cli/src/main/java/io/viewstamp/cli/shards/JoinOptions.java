@@ -1,7 +1,5 @@
 package io.viewstamp.cli.shards;
 
-import picocli.CommandLine.ITypeConverter;
-
 import static io.viewstamp.cli.shards.ShardsCommands.checkRange;
 
 import io.viewstamp.cli.command.CommandException;
@@ -10,6 +8,7 @@ import io.viewstamp.client.ShardOptions;
 import io.viewstamp.protocol.Limits;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** The options of "shards join". */

@@ -1,9 +1,5 @@
 package io.viewstamp.cli.shards;
 
-import org.jspecify.annotations.Nullable;
-
-import io.viewstamp.client.ShardSetConfiguration;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
@@ -11,10 +7,12 @@ import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;
 import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetConfiguration;
 import io.viewstamp.client.ShardSetOverview;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.Limits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -118,8 +116,9 @@ public final class ShardsCommands {
     @Command(
             name = "configure",
             header = "Change the number of standbys, or the limit on moves in flight.",
-            description = "The settings are kept by the set's name, also before its first join and after its last worker"
-                    + " has left. An omitted one keeps its value.")
+            description =
+                    "The settings are kept by the set's name, also before its first join and after its last worker"
+                            + " has left. An omitted one keeps its value.")
     static final class Configure extends Change {
         @Option(
                 names = "--standbys",

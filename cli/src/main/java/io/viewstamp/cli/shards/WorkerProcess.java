@@ -1,9 +1,5 @@
 package io.viewstamp.cli.shards;
 
-import java.util.concurrent.CompletionStage;
-
-import java.util.HashMap;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
@@ -14,6 +10,7 @@ import io.viewstamp.client.Session;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,8 @@
 package io.viewstamp.testkit.bench;
 
-import io.viewstamp.testkit.workload.NamespacePlan;
-
-import io.viewstamp.client.ViewstampClient;
-
-import io.viewstamp.client.ShardSetConfiguration;
-
 import io.netty.channel.EventLoopGroup;
+import io.viewstamp.client.ShardSetConfiguration;
+import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
@@ -31,6 +27,7 @@ import io.viewstamp.testkit.router.RouterPool;
 import io.viewstamp.testkit.router.RouterSettings;
 import io.viewstamp.testkit.worker.CheckpointStore;
 import io.viewstamp.testkit.worker.OwnershipWorkload;
+import io.viewstamp.testkit.workload.NamespacePlan;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

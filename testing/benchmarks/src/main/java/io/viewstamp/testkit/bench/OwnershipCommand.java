@@ -116,7 +116,8 @@ final class OwnershipCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--system=" + system + " must be viewstamp or helix");
         }
         if (system.equals(HELIX) && (shardsJoin || noPreparation || earlierBuildDirectory != null)) {
-            throw new IllegalArgumentException("--system=helix excludes --shards-join, --no-preparation and --release-from");
+            throw new IllegalArgumentException(
+                    "--system=helix excludes --shards-join, --no-preparation and --release-from");
         }
         Workload.checkRange("--server-cores", getServerCoreCount(), 0, 4096);
         BenchCommand.checkOutputDirectory(outputDirectory);

@@ -1,7 +1,5 @@
 package io.viewstamp.testkit.worker;
 
-import java.util.concurrent.CompletionStage;
-
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
@@ -18,6 +16,7 @@ import io.viewstamp.testkit.workload.NamespacePlan;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +57,9 @@ public final class JavaWorker {
                             settings.workload().shardCount(),
                             settings.name(),
                             createOptions(settings),
-                            settings.prepares() ? new PreparingListener(joined, application) : new Listener(joined, application))
+                            settings.prepares()
+                                    ? new PreparingListener(joined, application)
+                                    : new Listener(joined, application))
                     .handle((membership, error) ->
                             error == null ? joined.complete(membership) : joined.completeExceptionally(error));
             joined.join();

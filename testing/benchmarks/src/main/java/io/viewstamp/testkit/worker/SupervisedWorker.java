@@ -1,7 +1,5 @@
 package io.viewstamp.testkit.worker;
 
-import java.util.ArrayList;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The command of {@code viewstamp shards join}. It uses the Java client for its checkpoints only. */
@@ -44,8 +43,8 @@ public final class SupervisedWorker {
                 "--worker=" + settings.name(),
                 "--ttl=" + settings.workload().ttlMillis() + "ms"));
         if (settings.prepares()) {
-            arguments.addAll(List.of(
-"--prepare", "--zone=" + settings.zone(), "--worker-version=" + settings.version()));
+            arguments.addAll(
+                    List.of("--prepare", "--zone=" + settings.zone(), "--worker-version=" + settings.version()));
         }
         arguments.add("--");
         return arguments;

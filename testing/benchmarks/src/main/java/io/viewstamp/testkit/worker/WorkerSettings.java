@@ -15,4 +15,4 @@ public record WorkerSettings(
         String name,
         String zone,
         int version,
- boolean prepares) {}
+        boolean prepares) {}

@@ -66,7 +66,9 @@ public final class ConformanceCommand implements Callable<Integer> {
                     caseNames == null ? ConformanceSuite.listUnsupportedCases(checkout, client) : List.of();
             unsupportedNames = unsupported.stream().map(Case::name).toList();
             cases = caseNames == null
-                    ? Cases.ALL.stream().filter(testCase -> !unsupported.contains(testCase)).toList()
+                    ? Cases.ALL.stream()
+                            .filter(testCase -> !unsupported.contains(testCase))
+                            .toList()
                     : caseNames.stream().map(Cases::findCase).toList();
         } catch (IllegalArgumentException e) {
             throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
@@ -83,9 +85,12 @@ public final class ConformanceCommand implements Callable<Integer> {
                 .getOut()
                 .println(
                         printsJson
-                                ? mapper.writeValueAsString(Map.of("client", client, "cases", results, "unsupported_cases", unsupportedNames))
+                                ? mapper.writeValueAsString(Map.of(
+                                        "client", client, "cases", results, "unsupported_cases", unsupportedNames))
                                 : (results.size() - failedCount) + " cases passed, " + failedCount + " failed"
- + (unsupportedNames.isEmpty() ? "" : "; UNSUPPORTED: " + String.join(", ", unsupportedNames)));
+                                        + (unsupportedNames.isEmpty()
+                                                ? ""
+                                                : "; UNSUPPORTED: " + String.join(", ", unsupportedNames)));
         return failedCount == 0 ? 0 : 1;
     }
 

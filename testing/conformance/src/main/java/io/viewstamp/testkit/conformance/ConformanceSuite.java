@@ -1,11 +1,10 @@
 package io.viewstamp.testkit.conformance;
 
-import io.viewstamp.testkit.conformance.cases.Cases;
-
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
 import io.viewstamp.testkit.conformance.adapter.JavaAdapter;
 import io.viewstamp.testkit.conformance.cases.Case;
+import io.viewstamp.testkit.conformance.cases.Cases;
 import io.viewstamp.testkit.conformance.fixture.AdapterProcess;
 import io.viewstamp.testkit.conformance.fixture.CaseContext;
 import io.viewstamp.testkit.conformance.fixture.SuiteCluster;

@@ -1,18 +1,15 @@
 package io.viewstamp.testkit.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.viewstamp.testkit.conformance.cases.Case;
-
-import java.util.ArrayList;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.viewstamp.testkit.conformance.ConformanceSuite.CaseResult;
+import io.viewstamp.testkit.conformance.cases.Case;
 import io.viewstamp.testkit.conformance.cases.Cases;
 import io.viewstamp.testkit.conformance.proxy.Defect;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,15 +1,5 @@
 package io.viewstamp.testkit.promises;
 
-import java.util.Set;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
-import java.util.concurrent.Future;
-
-import java.util.concurrent.CompletionStage;
-
-import java.util.concurrent.CompletableFuture;
-
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.ShardListener;
@@ -17,7 +7,12 @@ import io.viewstamp.client.ShardMembership;
 import io.viewstamp.testkit.promises.Event.ShardCallback;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Records the callbacks and grants of one membership, and makes a fenced write in each handoff.
@@ -51,7 +46,12 @@ final class RecordingShardListener implements ShardListener {
     private final CompletableFuture<Void> warmUp;
 
     RecordingShardListener(
-            RunRecord record, RecordingNamespace namespace, String shardSet, String workerName, Leadership witness, CompletableFuture<Void> warmUp) {
+            RunRecord record,
+            RecordingNamespace namespace,
+            String shardSet,
+            String workerName,
+            Leadership witness,
+            CompletableFuture<Void> warmUp) {
         this.warmUp = warmUp;
         this.record = record;
         this.namespace = namespace;

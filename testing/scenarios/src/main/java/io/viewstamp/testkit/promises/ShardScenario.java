@@ -1,9 +1,5 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.client.ShardSetConfiguration;
-
-import java.util.concurrent.CompletableFuture;
-
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardMembership;
@@ -11,6 +7,7 @@ import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.ShardOwner;
 import io.viewstamp.client.ShardOwners;
 import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetConfiguration;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.FailureCode;
@@ -23,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -316,11 +314,13 @@ final class ShardScenario {
                     ttl,
                     PREPARING,
                     CompletableFuture.failedFuture(new IllegalStateException("injected failure of a preparation")));
-            expectCondition(promise, "a preparation failed", () -> broken.listener().getDiscardCount() > 0);
+            expectCondition(
+                    promise, "a preparation failed", () -> broken.listener().getDiscardCount() > 0);
             broken.membership().leave();
         }
         Workers.sleepMillis(random.nextInt(2000));
-        boolean hasMoved = !getOwnedTokens().equals(tokens) || predecessor.listener().isReplaced();
+        boolean hasMoved =
+                !getOwnedTokens().equals(tokens) || predecessor.listener().isReplaced();
         expectCondition(promise, "the owners kept their shards", () -> !hasMoved);
     }
 
@@ -368,7 +368,8 @@ final class ShardScenario {
         Session session = namespace.getNamespace().openSession(sessionTtl);
         Leadership witness = session.campaign("witness-" + session.getId(), "");
         String name = namespace.getClientName();
-        RecordingShardListener listener = new RecordingShardListener(record, namespace, shardSet, name, witness, warmUp);
+        RecordingShardListener listener =
+                new RecordingShardListener(record, namespace, shardSet, name, witness, warmUp);
         cleanups.push(listener::unblockReleases);
         members.add(new Member(
                 session.joinShardSet(shardSet, SHARD_COUNT, name, options.withInstanceId(instanceId), listener),

@@ -1,15 +1,13 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.client.ShardOptions;
-
-import java.util.concurrent.CompletableFuture;
-
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** One worker that repeatedly joins a shard set, writes with its shards' tokens, and leaves. */
@@ -52,7 +50,13 @@ final class ShardWorkload {
     }
 
     private RecordingShardListener createListener(Leadership witness) {
-        return new RecordingShardListener(record, namespace, SHARD_SET, namespace.getClientName(), witness, CompletableFuture.completedFuture(null));
+        return new RecordingShardListener(
+                record,
+                namespace,
+                SHARD_SET,
+                namespace.getClientName(),
+                witness,
+                CompletableFuture.completedFuture(null));
     }
 
     /** Requires that all other workers have ended, so that a new member must receive every shard. */

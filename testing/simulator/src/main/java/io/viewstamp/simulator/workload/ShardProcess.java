@@ -1,9 +1,5 @@
 package io.viewstamp.simulator.workload;
 
-import java.util.concurrent.CompletionStage;
-
-import java.util.concurrent.CompletableFuture;
-
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.client.Leadership;
@@ -18,6 +14,8 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** One process of a worker with an instance id. It joins again after each session's end, until it is replaced. */

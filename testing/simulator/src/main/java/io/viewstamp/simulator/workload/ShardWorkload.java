@@ -1,13 +1,5 @@
 package io.viewstamp.simulator.workload;
 
-import io.viewstamp.client.ShardSetConfiguration;
-
-import io.viewstamp.protocol.ShardSetInfo;
-
-import java.util.stream.Collectors;
-
-import java.util.Set;
-
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
 
@@ -15,17 +7,21 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ShardOwner;
 import io.viewstamp.client.ShardOwners;
 import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetConfiguration;
 import io.viewstamp.client.ShardSetOverview;
 import io.viewstamp.client.ShardSetStatus;
+import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -280,9 +276,11 @@ final class ShardWorkload {
     }
 
     private boolean arePreparationsSettled(int index) {
-        List<ShardSetInfo.Shard.Preparation> preparations = info.getShards(index).getPreparationsList();
+        List<ShardSetInfo.Shard.Preparation> preparations =
+                info.getShards(index).getPreparationsList();
         Set<String> listedNames = preparations.stream()
-                .map(preparation -> info.getMembers(preparation.getWorkerIndex()).getValue().toStringUtf8())
+                .map(preparation ->
+                        info.getMembers(preparation.getWorkerIndex()).getValue().toStringUtf8())
                 .collect(Collectors.toSet());
         return preparations.size() <= info.getSettings().getStandbyCount()
                 && preparations.stream().allMatch(ShardSetInfo.Shard.Preparation::getComplete)

@@ -1,9 +1,5 @@
 package io.viewstamp.testkit.cli;
 
-import io.viewstamp.client.ShardSetStatus;
-
-import io.viewstamp.protocol.ShardSetInfo;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +12,7 @@ import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
@@ -229,7 +226,8 @@ class ShardsTest {
                 PREPARING_WORKER.formatted(":"));
         expectLines(standby, "prepare 0");
         ShardSetInfo info = namespace.getShardSet("standby");
-        assertThat(List.of(info.getSettings().getStandbyCount(), info.getSettings().getMaxMoves()))
+        assertThat(List.of(
+                        info.getSettings().getStandbyCount(), info.getSettings().getMaxMoves()))
                 .containsExactly(1, 3);
         assertThat(info.getMembersList())
                 .extracting(member -> member.getZone() + "/" + member.getVersion())

@@ -1,9 +1,8 @@
 package io.viewstamp.testkit.conformance.adapter;
 
-import java.util.HashMap;
-
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -131,7 +131,9 @@ final class PreparationCases {
     }
 
     private static List<JsonNode> awaitEvents(RemoteWorker worker, String type, int count) {
-        waitUntil(count + " events of type=" + type, () -> worker.getHandle().listEvents(type).size() >= count);
+        waitUntil(
+                count + " events of type=" + type,
+                () -> worker.getHandle().listEvents(type).size() >= count);
         return worker.getHandle().listEvents(type);
     }
 
