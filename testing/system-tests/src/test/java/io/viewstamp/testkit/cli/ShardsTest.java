@@ -175,6 +175,10 @@ class ShardsTest {
 
         expectLines(first, "handoff 0");
         expectLines(slow, "acquired 0");
+        assertThat(first.waitFor()).isZero();
+    }
+
+    @Test
     void brokenSuccessorLeavesTheShardWithItsPredecessorAndAWorkingOnePreparesIt() throws Exception {
         String options = "prepared --shards 1 --instance-id pod --prepare --worker ";
         Process first = startWorker(options + "v1", PREPARING_WORKER.formatted(PREPARED));
@@ -213,6 +217,9 @@ class ShardsTest {
         expectLines(startWorker("frozen --shards 1 --worker b", WORKER), "acquired 0");
         assertThat(command.isAlive()).isFalse();
         assertThat(frozen.waitFor()).isEqualTo(3);
+    }
+
+    @Test
     void standbyGetsTheShardOfACommandThatExitsDuringItsWarmUp() throws Exception {
         cli.run("shards configure standby --standbys 1").getText();
         cli.run("shards configure standby --max-moves 3").getText();
