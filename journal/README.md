@@ -100,6 +100,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 - [Continuous backups](decisions/continuous-backup.md)
 - [Flat requests and batched gets](decisions/flat-requests.md)
+- [An atomic increment](decisions/increment.md)
 - [One health model for sick nodes and links](decisions/node-health.md)
 - [Peer connections](decisions/peer-connections.md)
 - [Proof of exit](decisions/proof-of-exit.md)

@@ -330,6 +330,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Netty reported a leaked buffer during the tests](leaked-buffers-in-tests.md)
 - [The test suite ran no earlier release](mixed-versions-untested.md)
 - [Races in tests with real processes or clocks](races-in-process-tests.md)
+- [The simulator compared an incomplete checkpoint](simulator-compares-incomplete-checkpoint.md)
 - [The simulator required progress during a slow shutdown](simulator-overlaps-slow-shutdown.md)
 - [The test of `top` failed at random](top-test-race.md)
 - [Checks that were too weak, and fixes without tests](weak-shard-and-monitoring-checks.md)

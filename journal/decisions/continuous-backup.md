@@ -37,3 +37,20 @@ Merging the log into the last full backup locally would put no load on the clust
 revision where a new log starts, while the follower continues. One is due when the log outgrows the last, which at most doubles the traffic.
 
 A follower that was pointed at a new, empty cluster would see every namespace as deleted or replaced, and let the history expire. The directory therefore stores the cluster id, and the last files of a history never expire.
+
+## Settings of shard sets
+
+Replaying operators' commands after the restore does not work: a resize or a pin needs the set and the worker to exist, and a worker could join with its old count first. So the sets are imported with the keys, before
+the activation, in the state that a set has when all its workers have left. A worker's id is an op-number, so each entry imports one worker. A set that was never resized, pinned or drained is not stored: its workers' joins define it.
+
+## Measurements
+
+One run on a busy 32-core machine (load 34-57), with `viewstamp dev` and one follower. The lag is the age of the oldest acknowledged write that the log's header did not cover, sampled every 20 ms for 15 s.
+
+| Writes | Lag p50 | p99 | Maximum |
+|---|---|---|---|
+| 100/s of 100 B | 97 ms | 198 ms | 203 ms |
+| 10,000/s of 400 B | 109 ms | 212 ms | 216 ms |
+| 200/s of 100 KB, with a full backup of 62 MB every 3 s | 60 ms | 403 ms | 482 ms |
+
+The lag is the commit interval of 200 ms. The restore of the final 79,507 keys took 3.6 s, and listed the same keys and values as the source. Thousands of namespaces are not measured.

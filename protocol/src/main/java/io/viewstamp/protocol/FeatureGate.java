@@ -9,6 +9,9 @@ public final class FeatureGate {
         if (command.hasExpectedSettingsVersion()) {
             return FeatureLevel.SETTINGS_VERSIONS;
         }
+        if (request.hasGetSettings() || command.getImportKeys().hasShardSet()) {
+            return FeatureLevel.STORED_SETTINGS;
+        }
         if (command.hasTxn() && TxnOperations.containsOperation(command.getTxn(), TxnOperation::hasIncrement)) {
             return FeatureLevel.INCREMENTS;
         }

@@ -108,6 +108,9 @@ public final class FeatureLevel {
     /** A shard records the revision of its proclaimed value, so that any member can resume a stream of owners. */
     public static final int OWNER_POSITIONS = 4;
 
+    /** The settings of shard sets can be read for a backup, and imported. */
+    public static final int STORED_SETTINGS = 4;
+
     /** A transaction can increment a key. */
     public static final int INCREMENTS = 4;
 

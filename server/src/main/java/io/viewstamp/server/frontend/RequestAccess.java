@@ -64,6 +64,7 @@ final class RequestAccess {
                     GET_LEADER,
                     GET_SHARD_SET,
                     LIST_SHARD_SETS,
+                    GET_SETTINGS,
                     LIST_ELECTIONS,
                     WATCH,
                     OBSERVE_LEADER,

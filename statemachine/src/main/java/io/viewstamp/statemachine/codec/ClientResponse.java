@@ -117,6 +117,7 @@ public abstract class ClientResponse {
                         GET_SHARD_SET,
                         LIST_SESSIONS,
                         LIST_SHARD_SETS,
+                        GET_SETTINGS,
                         LIST_ELECTIONS -> true;
                 case ADMIN ->
                     message.getAdmin().hasStatus() || message.getAdmin().hasNamespaces();

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
@@ -19,6 +20,7 @@ import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.shards.StoredShardSets;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -34,8 +36,12 @@ final class LifecycleCommands implements CommandHandler {
     @Override
     public void validate(Command command) {
         switch (command.getBodyCase()) {
-            case IMPORT_KEYS ->
+            case IMPORT_KEYS -> {
                 command.getImportKeys().getKeyValuesList().forEach(LifecycleCommands::validateImportedKey);
+                if (command.getImportKeys().hasShardSet()) {
+                    StoredShardSets.validateSet(command.getImportKeys().getShardSet());
+                }
+            }
             case ACTIVATE -> {
                 checkBounds("start_revision", command.getActivate().getStartRevision(), 1, MAX_START_REVISION);
                 checkBounds(
@@ -60,7 +66,7 @@ final class LifecycleCommands implements CommandHandler {
     public void execute(Command command, EntryExecution execution, CommandResult.Builder result) {
         NamespaceState state = execution.getState();
         switch (command.getBodyCase()) {
-            case IMPORT_KEYS -> importKeys(state, command.getImportKeys());
+            case IMPORT_KEYS -> importKeys(state, command.getImportKeys(), execution.getOpNumber());
             case ACTIVATE ->
                 activate(
                         state,
@@ -118,10 +124,13 @@ final class LifecycleCommands implements CommandHandler {
         checkBounds("version", keyValue.getVersion(), 0, MAX_START_REVISION);
     }
 
-    private static void importKeys(NamespaceState state, ImportRequest request) {
+    private static void importKeys(NamespaceState state, ImportRequest request, long opNumber) {
         state.checkNotSealed();
         if (state.isActive()) {
             throw new RequestException(FailureCode.FAILED_PRECONDITION, "import_keys is not accepted after activation");
+        }
+        if (request.hasShardSet() && state.hasFeatureLevel(FeatureLevel.STORED_SETTINGS)) {
+            StoredShardSets.importSet(state.shardSets, request.getShardSet(), opNumber);
         }
         for (KeyValue keyValue : request.getKeyValuesList()) {
             long modRevision = Math.max(1, keyValue.getModRevision());

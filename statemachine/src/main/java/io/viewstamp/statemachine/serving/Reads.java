@@ -7,6 +7,7 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.ListShardSetsResponse;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
@@ -28,6 +29,7 @@ import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.shards.ShardSet;
+import io.viewstamp.statemachine.shards.StoredShardSets;
 import io.viewstamp.statemachine.watch.ResponseStream;
 import io.viewstamp.statemachine.watch.StreamTable;
 import io.viewstamp.statemachine.watch.Watches;
@@ -171,7 +173,7 @@ final class Reads {
                         || request.getRange().getRevision() != 0;
             case GET_SESSION -> request.getGetSession().getWithKeys();
             case GET_NAMESPACE_INFO -> state.shardSets.getShardSetCount() > MAX_UNSLICED_SHARD_SET_COUNT;
-            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, LIST_ELECTIONS, LIST_SESSIONS -> true;
+            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, GET_SETTINGS, LIST_ELECTIONS, LIST_SESSIONS -> true;
             default -> false;
         };
     }
@@ -279,6 +281,10 @@ final class Reads {
                 response.setListShardSets(ListShardSetsResponse.newBuilder()
                         .setRevision(revision)
                         .addAllShardSets(state.shardSets.getSummaries()));
+            case GET_SETTINGS ->
+                response.setGetSettings(NamespaceSettings.newBuilder()
+                        .setQuotaBytes(state.quotaBytes)
+                        .addAllShardSets(StoredShardSets.exportSets(state.shardSets)));
             case LIST_ELECTIONS ->
                 response.setListElections(
                         state.elections.listElections(request.getListElections().getAfterElection(), revision));

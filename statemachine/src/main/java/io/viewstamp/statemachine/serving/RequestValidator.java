@@ -82,6 +82,7 @@ final class RequestValidator {
                     GET_SESSION,
                     LIST_SESSIONS,
                     LIST_SHARD_SETS,
+                    GET_SETTINGS,
                     LIST_ELECTIONS,
                     WATCH_GRANTS,
                     CANCEL_STREAM,

@@ -163,9 +163,13 @@ public final class ManagedShardSet extends ShardSet {
     /** Call this after a member or a reservation has ended, and after an absent worker was drained. */
     void restartRetentionTimer() {
         if (table.hasFeatureLevel(FeatureLevel.SHARD_SET_RETENTION) && members.isEmpty()) {
-            cancelRetentionTimer();
-            retentionTimer = table.timers.start(WorkerTable.RETENTION_MILLIS, this::endRetention);
+            startRetentionTimer(WorkerTable.RETENTION_MILLIS);
         }
+    }
+
+    void startRetentionTimer(long durationMillis) {
+        cancelRetentionTimer();
+        retentionTimer = table.timers.start(durationMillis, this::endRetention);
     }
 
     void endRetention() {

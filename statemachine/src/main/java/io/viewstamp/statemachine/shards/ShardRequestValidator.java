@@ -106,7 +106,7 @@ public final class ShardRequestValidator {
         checkBounds("worker name length", name.length(), 1, ElectionRequestValidator.MAX_CANDIDATE_VALUE_BYTES);
     }
 
-    private static void checkCount(String name, int unsignedCount, int maxCount) {
+    static void checkCount(String name, int unsignedCount, int maxCount) {
         checkBounds(name, Integer.toUnsignedLong(unsignedCount), 1, maxCount);
     }
 }

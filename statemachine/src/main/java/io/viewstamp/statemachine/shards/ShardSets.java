@@ -255,7 +255,7 @@ public final class ShardSets {
         return addShardSet(name, request.getShardCount());
     }
 
-    private ShardSet addShardSet(String name, int shardCount) {
+    ShardSet addShardSet(String name, int shardCount) {
         ShardSet shardSet = isManaged
                 ? new ManagedShardSet(name, shardCount, this)
                 : unmanagedSetFactory.createShardSet(name, shardCount, this);

@@ -25,6 +25,7 @@ import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.ExportReplicaRequest;
 import io.viewstamp.protocol.ExportedPage;
 import io.viewstamp.protocol.Failure;
@@ -32,6 +33,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaits;
@@ -40,10 +42,12 @@ import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.ReplicaName;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetLockWaitRequest;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.StoredShardSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -229,9 +233,14 @@ public final class DefaultAdmin implements Admin {
     public NamespaceSettings getSettings(String name) {
         Namespace namespace = getNamespace(name);
         NamespaceInfo info = namespace.getInfo();
-        return NamespaceSettings.newBuilder()
-                .setQuotaBytes(info.getQuotaBytes())
-                .build();
+        if (info.getFeatureLevel() < FeatureLevel.STORED_SETTINGS) {
+            return NamespaceSettings.newBuilder()
+                    .setQuotaBytes(info.getQuotaBytes())
+                    .build();
+        }
+        Request request =
+                Request.newBuilder().setGetSettings(Empty.getDefaultInstance()).build();
+        return Blocking.call(() -> namespace.getRaw().call(request)).getGetSettings();
     }
 
     private BackupSource describeSource(Namespace namespace) {
@@ -352,18 +361,33 @@ public final class DefaultAdmin implements Admin {
             String name, long groupId, Path file, BackupProgress total, Consumer<BackupProgress> progress)
             throws IOException {
         BackupFile.Summary imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
-            call(AdminRequest.newBuilder()
-                    .setImportKeys(ImportKeysRequest.newBuilder()
-                            .setNamespace(name)
-                            .setGroupId(groupId)
-                            .setKeys(block)));
+            importBlock(name, groupId, block);
             progress.accept(blockProgress);
         });
         if (!imported.total().equals(total)) {
             throw new IOException(
                     "backup file " + file + " changed during the restore: " + total + " became " + imported.total());
         }
+        for (StoredShardSet shardSet : imported.settings().getShardSetsList()) {
+            StoredShardSet definition = shardSet.toBuilder().clearWorkers().build();
+            List<StoredShardSet> parts = shardSet.getWorkersCount() == 0
+                    ? List.of(definition)
+                    : shardSet.getWorkersList().stream()
+                            .map(worker ->
+                                    definition.toBuilder().addWorkers(worker).build())
+                            .toList();
+            parts.forEach(part -> importBlock(
+                    name, groupId, ImportRequest.newBuilder().setShardSet(part).build()));
+        }
         return imported;
+    }
+
+    private void importBlock(String name, long groupId, ImportRequest block) {
+        call(AdminRequest.newBuilder()
+                .setImportKeys(ImportKeysRequest.newBuilder()
+                        .setNamespace(name)
+                        .setGroupId(groupId)
+                        .setKeys(block)));
     }
 
     /** Frees the name and the imported keys. If this fails, the catalog does it once the restore has been idle for 60 s. */

@@ -95,6 +95,7 @@ public final class DefaultRawNamespace implements RawNamespace {
                     GET_LEADER,
                     GET_SHARD_SET,
                     LIST_SHARD_SETS,
+                    GET_SETTINGS,
                     LIST_ELECTIONS,
                     GET_NAMESPACE_INFO,
                     LIST_SESSIONS,

@@ -252,15 +252,20 @@ public final class ReplicaMonitor {
         }
     }
 
-    /** The state machine is deterministic, so checkpoints of one group and op-number are identical. */
+    /**
+     * The state machine is deterministic, so checkpoints of one group and op-number are identical. A large file is also synced
+     * while it is incomplete, so one content may be a prefix of the other. A complete file is none, because it ends with a checksum.
+     */
     void checkCheckpoint(String fileName, byte[] content) {
         String position = fileName.substring(0, fileName.lastIndexOf('-'));
         byte[] expected = checkpointsByPosition.putIfAbsent(position, content);
         if (expected != null) {
             scheduler.incrementCounter("node.checkpoints_compared");
-            if (!Arrays.equals(expected, content)) {
-                reportViolation(
-                        "two replicas differ at byte " + Arrays.mismatch(expected, content) + " of " + position);
+            int offset = Arrays.mismatch(expected, content);
+            if (offset == expected.length) {
+                checkpointsByPosition.put(position, content);
+            } else if (offset >= 0 && offset < content.length) {
+                reportViolation("two replicas differ at byte " + offset + " of " + position);
             }
         }
     }

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.ShardSetConfiguration;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
@@ -17,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,6 +46,49 @@ class BackupCommandsTest {
     @AfterAll
     static void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void restoreKeepsTheQuotaAndTheSettingsOfShardSets() {
+        cli.run("namespace create configured --quota-bytes 5000000").getText();
+        joinWorkers("configured");
+        for (String command : List.of("resize jobs --shards 6", "move jobs 1 --to b --pin", "drain jobs c")) {
+            cli.run("shards " + command + " -n configured").getText();
+        }
+        cluster.getClient()
+                .getNamespace("configured")
+                .getShardSetAdmin("unused")
+                .configure(ShardSetConfiguration.empty().withStandbyCount(2));
+        NamespaceSettings settings = cluster.getAdmin().getSettings("configured");
+        assertThat(settings.getShardSetsList()).hasSize(2);
+
+        cli.run("backup -n configured " + directory.resolve("configured.backup"))
+                .getText();
+        cli.run("namespace delete configured --yes").getText();
+        cli.run("restore -n configured " + directory.resolve("configured.backup"))
+                .getText();
+
+        assertThat(cluster.getAdmin().getSettings("configured")).isEqualTo(settings);
+        assertThat(cli.run("shards status jobs -n configured").getText()).hasLineCount(7);
+        List<ShardMembership> workers = joinWorkers("configured");
+        Polling.waitUntilAsserted(CommandRunner.TIMEOUT, () -> {
+            assertThat(workers.get(0).getOwnedShards()).hasSize(3);
+            assertThat(workers.get(1).getOwnedShards()).hasSize(3).contains(1);
+        });
+    }
+
+    private static List<ShardMembership> joinWorkers(String namespace) {
+        ShardListener listener = new ShardListener() {
+            @Override
+            public void onAcquired(int shard, long token) {}
+
+            @Override
+            public void onReleased(int shard) {}
+        };
+        Namespace target = cluster.getClient().getNamespace(namespace);
+        return Stream.of("a", "b", "c")
+                .map(name -> target.openSession(Duration.ofSeconds(5)).joinShardSet("jobs", 4, name, ShardOptions.defaults().withResizeAccepted(true), listener))
+                .toList();
     }
 
     @Test
