@@ -32,11 +32,15 @@ class SingleMemberTest extends ScriptedFailureTest {
         ScriptedClient silent = new ScriptedClient(cluster, "silent");
         ShardMembership first = joinShardSet(silent, "first");
         ShardMembership second = joinShardSet(client, "second");
-        cluster.waitUntil("an even balance", () -> first.getOwnedShards().size() == 4 && second.getOwnedShards().size() == 4);
+        cluster.waitUntil(
+                "an even balance",
+                () -> first.getOwnedShards().size() == 4
+                        && second.getOwnedShards().size() == 4);
 
         silent.disconnectFrom(List.of(primary), 2 * MINUTE_MILLIS);
 
-        cluster.waitUntil("the move of all shards", () -> second.getOwnedShards().size() == 8);
+        cluster.waitUntil(
+                "the move of all shards", () -> second.getOwnedShards().size() == 8);
         assertThat(first.getOwnedShards()).isEmpty();
     }
 

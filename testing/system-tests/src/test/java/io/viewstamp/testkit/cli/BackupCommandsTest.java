@@ -87,7 +87,8 @@ class BackupCommandsTest {
         };
         Namespace target = cluster.getClient().getNamespace(namespace);
         return Stream.of("a", "b", "c")
-                .map(name -> target.openSession(Duration.ofSeconds(5)).joinShardSet("jobs", 4, name, ShardOptions.defaults().withResizeAccepted(true), listener))
+                .map(name -> target.openSession(Duration.ofSeconds(5))
+                        .joinShardSet("jobs", 4, name, ShardOptions.defaults().withResizeAccepted(true), listener))
                 .toList();
     }
 
