@@ -9,16 +9,47 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ImportRequest(_message.Message):
-    __slots__ = ("key_values",)
+    __slots__ = ("key_values", "shard_set")
     KEY_VALUES_FIELD_NUMBER: _ClassVar[int]
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     key_values: _containers.RepeatedCompositeFieldContainer[_keys_pb2.KeyValue]
-    def __init__(self, key_values: _Optional[_Iterable[_Union[_keys_pb2.KeyValue, _Mapping]]] = ...) -> None: ...
+    shard_set: StoredShardSet
+    def __init__(self, key_values: _Optional[_Iterable[_Union[_keys_pb2.KeyValue, _Mapping]]] = ..., shard_set: _Optional[_Union[StoredShardSet, _Mapping]] = ...) -> None: ...
 
 class NamespaceSettings(_message.Message):
-    __slots__ = ("quota_bytes",)
+    __slots__ = ("quota_bytes", "shard_sets")
     QUOTA_BYTES_FIELD_NUMBER: _ClassVar[int]
+    SHARD_SETS_FIELD_NUMBER: _ClassVar[int]
     quota_bytes: int
-    def __init__(self, quota_bytes: _Optional[int] = ...) -> None: ...
+    shard_sets: _containers.RepeatedCompositeFieldContainer[StoredShardSet]
+    def __init__(self, quota_bytes: _Optional[int] = ..., shard_sets: _Optional[_Iterable[_Union[StoredShardSet, _Mapping]]] = ...) -> None: ...
+
+class StoredShardSet(_message.Message):
+    __slots__ = ("shard_set", "settings", "shard_count", "former_shard_counts", "hashes_keys", "workers")
+    class Worker(_message.Message):
+        __slots__ = ("instance_id", "value", "drained", "pinned_shards")
+        INSTANCE_ID_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        DRAINED_FIELD_NUMBER: _ClassVar[int]
+        PINNED_SHARDS_FIELD_NUMBER: _ClassVar[int]
+        instance_id: str
+        value: bytes
+        drained: bool
+        pinned_shards: _containers.RepeatedScalarFieldContainer[int]
+        def __init__(self, instance_id: _Optional[str] = ..., value: _Optional[bytes] = ..., drained: bool = ..., pinned_shards: _Optional[_Iterable[int]] = ...) -> None: ...
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    FORMER_SHARD_COUNTS_FIELD_NUMBER: _ClassVar[int]
+    HASHES_KEYS_FIELD_NUMBER: _ClassVar[int]
+    WORKERS_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    settings: _shards_pb2.ShardSetSettings
+    shard_count: int
+    former_shard_counts: _containers.RepeatedScalarFieldContainer[int]
+    hashes_keys: bool
+    workers: _containers.RepeatedCompositeFieldContainer[StoredShardSet.Worker]
+    def __init__(self, shard_set: _Optional[str] = ..., settings: _Optional[_Union[_shards_pb2.ShardSetSettings, _Mapping]] = ..., shard_count: _Optional[int] = ..., former_shard_counts: _Optional[_Iterable[int]] = ..., hashes_keys: bool = ..., workers: _Optional[_Iterable[_Union[StoredShardSet.Worker, _Mapping]]] = ...) -> None: ...
 
 class ActivateRequest(_message.Message):
     __slots__ = ("start_revision", "grant_delay_millis", "quota_bytes", "lock_delay_millis", "lock_wait")
