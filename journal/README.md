@@ -101,6 +101,8 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Continuous backups](decisions/continuous-backup.md)
 - [Flat requests and batched gets](decisions/flat-requests.md)
 - [An atomic increment](decisions/increment.md)
+- [One shard count for workers that hash keys](decisions/key-hashing.md)
+- [Balancing shards by load](decisions/load-balancing.md)
 - [One health model for sick nodes and links](decisions/node-health.md)
 - [Peer connections](decisions/peer-connections.md)
 - [Proof of exit](decisions/proof-of-exit.md)
@@ -115,6 +117,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [Figures of earlier builds](experiments/earlier-figures.md)
 - Experiment: [The forlane workload on one machine](experiments/forlane.md)
 - Experiment: [epoll against io_uring](experiments/io-uring.md)
+- Experiment: [Balancing by load on real processes](experiments/load-balancing.md)
 - Experiment: [Long requests run in slices](experiments/loop-stalls.md)
 - Experiment: [Comparison with ZooKeeper, etcd and the baseline](experiments/peers.md)
 - Experiment: [Scale on separate machines](experiments/scale.md)
