@@ -289,6 +289,8 @@ class Channel:
             queue.retry_call(call)
             if self._selector is not None:
                 self._selector.record_refusal(member, now, delay_seconds)
+                if code == proto.NOT_PRIMARY:
+                    self._selector.record_redirect(member, now)
             self._offer_route(failure.route)
         elif code in (proto.OVERLOADED, proto.OUT_OF_ORDER):
             write = call.request.write

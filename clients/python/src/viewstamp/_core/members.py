@@ -8,6 +8,7 @@ from viewstamp._core.nodes import Node, NodePool, compute_backoff
 # A paused node accepts a connection but does not finish the handshake.
 _CONNECT_STAGGER_SECONDS = 0.05
 _DEMOTION_SECONDS = 2
+_REDIRECT_DEMOTION_SECONDS = 5
 
 
 class MemberSelector:
@@ -53,6 +54,12 @@ class MemberSelector:
         self._refusal_count += 1
         end_time = now + max(min_delay_seconds, delay_seconds)
         self._avoided_until[node] = max(end_time, self._avoided_until.get(node, 0))
+
+    def record_redirect(self, node: Node, now: float) -> None:
+        """Demotes a backup that has answered NOT_PRIMARY, since it is sick or cut off."""
+        primary_address = self._addresses_by_name.get(self.route.primary)
+        if node.address != primary_address:
+            self._demoted_until[node] = now + _REDIRECT_DEMOTION_SECONDS
 
     def record_result(self) -> None:
         self._refusal_count = 0
