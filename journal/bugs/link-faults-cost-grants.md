@@ -16,6 +16,9 @@ A TTL of 2 s leaves 1.13 s from the fault to an acknowledged renewal. With two s
 
 The first fix also ends a known issue: a client of a primary that was cut off only from its backups learned of a grant up to 2.5 s late. It is in the server, so all clients have it.
 
+**On real processes.** Five nodes behind the fault proxy, 12 workers with TTLs of 2 and 3 s, 120 shards, and 11 of these faults for 5 s each, one run before and one after the fixes.
+Before, two faults caused 80 new grants each: a primary that hears neither backup, and the same for the primary and its successor in a group of five. Afterwards none did. The original run was not repeated.
+
 **Wrong guesses.**
 - For the last eight runs I first duplicated renewals more eagerly, in two variants. Neither helped; a trace of one renewal then showed it alternating between a refusing and a suspected member, without dialing the third. Both were removed.
 - I first gave backups the same watch as primaries, with traffic probes. Their delays then entered the tolerated stall, and one earlier pause of a backup slowed the next failover (`DetectionTest`). They now get only the frequent heartbeats.

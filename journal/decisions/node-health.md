@@ -41,6 +41,20 @@ Only the chosen ones were built, except where a row has a result.
 | A cut link without a spare node | Move the primary to the third member | It restores a third copy, but tolerates the same failures: the group depends on that member either way. Not built. |
 | Distance | Absolute round trips | A remote zone would be sick for ever. The minimum since the peer's start is subtracted. |
 
+## Results
+
+Five real nodes and their clients on four cores of a machine with a load average of 20-80, so latencies are only indicative. One run of each.
+Twenty namespaces had 20 gets and 20 puts of 10 KB per second each. The figures are the slowest put of each second, in ms, in the four namespaces that the faulty node led.
+
+| Fault | Before it | Second 1 | 2 | 3 | 4 | 5 | 6-12 | Primaries had moved after |
+|---|---|---|---|---|---|---|---|---|
+| Runs for 2 ms in every 62 | 29 | 358 | 392 | 22 | 445 | 21 | 7-13 | At most 4.5 s; earlier status calls timed out |
+| Sends at 10 Mbit/s | 13 | 371 | 656 | 17 | 34 | 15 | 7-12 | At most 2.2 s |
+| Syncs take 200 ms | 15 | 12 | 164 | 24 | 30 | 35 | 15-115 | At most 2.2 s |
+
+No call failed, and no grant was lost. The cause of the 445 ms in the first row was not traced; that run had six views for four primaries. A slow disk of the primary alone costs no latency, since the backups form a quorum,
+so there the move is the only disturbance. The backup behind a cut link was replaced between 30 and 60 s, and the flapping node lost its 12 replicas in its second outage.
+
 ## What failed
 
 - **An overloaded primary looked sick.** I expected CPU time to tell the two apart: a loop that uses most of a core is excused. But `OverloadTest` with an exhausted packet rate then had two view changes,
