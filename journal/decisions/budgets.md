@@ -1,5 +1,7 @@
 # Budgets of memory, disk and buffers
 
+[Logged allocations](memory-allocations.md) have since replaced the reports, windows and refusals below.
+
 ## The problem
 
 Every queue had a bound, but no sum had one. Writes within their quotas ended three of five nodes, again after each restart.

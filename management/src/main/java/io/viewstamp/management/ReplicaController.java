@@ -23,6 +23,11 @@ public interface ReplicaController {
     /** Returns the size of the largest replica that this node has room for. */
     long getFreeBytes();
 
+    /** Returns the memory that the node holds, in the unit of {@link #getFreeBytes}. */
+    default long getUsedBytes() {
+        return 0;
+    }
+
     /** Reserves room for a new replica for a few seconds, or renews that. Returns false if it does not fit. */
     boolean tryReserveReplica(long groupId, long replicaBytes);
 

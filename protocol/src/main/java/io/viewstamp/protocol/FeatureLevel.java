@@ -129,6 +129,9 @@ public final class FeatureLevel {
     /** A client is told that its node is stopping, or that another node is unreachable. */
     public static final int NODE_NOTICES = 4;
 
+    /** The entry allocation limits the heap of the state, and nodes exchange reservations and receive windows. */
+    public static final int MEMORY_ALLOCATIONS = 4;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node of {@code ownLevel} works: that of the previous release. */

@@ -36,6 +36,9 @@ final class Backup implements Role {
     /** The op-number for which a gap was last reported; the remaining Prepares in flight do not report it again. */
     private long gapOpNumber = NONE;
 
+    /** The window of the last acknowledgement. */
+    private ReceiveWindow advertisedWindow = ReceiveWindow.OPEN;
+
     Backup(ReplicaContext context) {
         this.context = context;
         state = context.state;
@@ -112,7 +115,11 @@ final class Backup implements Role {
 
     private void onPrepare(Prepare prepare) {
         long knownCount = state.getOpNumber() + 1 - prepare.firstOpNumber();
-        if (knownCount >= 0) {
+        if (knownCount >= 0 && context.isWindowClosed()) {
+            if (advertisedWindow != ReceiveWindow.CLOSED) {
+                acknowledge(true);
+            }
+        } else if (knownCount >= 0) {
             List<byte[]> entries = prepare.entries();
             for (long index = knownCount; index < entries.size(); index++) {
                 state.append(entries.get((int) index));
@@ -141,8 +148,13 @@ final class Backup implements Role {
 
     private void acknowledge(boolean resend) {
         acknowledgedOpNumber = state.getDurableOpNumber();
+        advertisedWindow = context.host.getReceiveWindow();
+        ReceiveWindow window = advertisedWindow == ReceiveWindow.OPEN || context.host.decodesReceiveWindows(primary)
+                ? advertisedWindow
+                : ReceiveWindow.OPEN;
         context.send(
-                primary, new PrepareOk(acknowledgedOpNumber, state.getOpNumber(), state.getCommitNumber(), resend));
+                primary,
+                new PrepareOk(acknowledgedOpNumber, state.getOpNumber(), state.getCommitNumber(), resend, window));
     }
 
     @Override
@@ -168,6 +180,14 @@ final class Backup implements Role {
 
     @Override
     public void tick() {
+        if (advertisedWindow.isNarrowerThan(context.host.getReceiveWindow())) {
+            // A closed window has dropped entries, which the primary must send again.
+            acknowledge(advertisedWindow == ReceiveWindow.CLOSED);
+        }
+        CheckpointDownload download = context.download;
+        if (transfer == null && download != null && download.isLoaded() && download.opNumber > state.getOpNumber()) {
+            transfer = StateTransfer.fetchCommitted(context, primary, download.opNumber);
+        }
         if (transfer != null) {
             transfer.tick();
             finishTransferIfComplete(transfer);
@@ -196,6 +216,7 @@ final class Backup implements Role {
     @Override
     public boolean isIdle() {
         return transfer == null
+                && advertisedWindow == ReceiveWindow.OPEN
                 && (readRounds == null || readRounds.isIdle())
                 && pingStartMillis == NONE
                 && !isExpectingPrimary()

@@ -51,6 +51,11 @@ final class BackupProgress {
 
     private long sentCommitNumber;
 
+    private ReceiveWindow window = ReceiveWindow.OPEN;
+
+    /** When the window last ceased to be open. */
+    private long narrowedSinceMillis;
+
     BackupProgress(ReplicaContext context, String node) {
         this.context = context;
         this.node = node;
@@ -64,6 +69,20 @@ final class BackupProgress {
 
     boolean isJoined() {
         return joined;
+    }
+
+    ReceiveWindow getWindow() {
+        return window;
+    }
+
+    /** Returns for how long the window has not been open. Valid while it is not. */
+    long getNarrowedMillis() {
+        return context.clock.getMillisSince(narrowedSinceMillis);
+    }
+
+    /** Returns true if the backup can be part of a quorum now. */
+    boolean isAvailable() {
+        return joined && isResponsive() && context.health.isEligible(node);
     }
 
     void send(Message message) {
@@ -98,9 +117,10 @@ final class BackupProgress {
     }
 
     boolean isCaughtUp() {
-        return joined
-                && isResponsive()
-                && context.health.isEligible(node)
+        return isAvailable()
+                && (window == ReceiveWindow.OPEN
+                        || durableOpNumber >= state.getCommitNumber()
+                        || getNarrowedMillis() < Timeouts.WINDOW_WAIT_MILLIS)
                 && state.getCommittedBytesAfter(durableOpNumber) <= MAX_UNACKNOWLEDGED_BYTES;
     }
 
@@ -115,6 +135,10 @@ final class BackupProgress {
             sentOpNumber = Math.max(durableOpNumber, ok.receivedOpNumber());
         }
         joined = true;
+        if (window == ReceiveWindow.OPEN) {
+            narrowedSinceMillis = context.clock.getMillis();
+        }
+        window = ok.window();
         if (sentOpNumber < state.getOpNumber()) {
             context.host.requestFlush();
         }
@@ -188,12 +212,13 @@ final class BackupProgress {
         }
     }
 
-    /** Returns true if the backup has answered every message, and has the whole log and the commit number. */
+    /** Returns true if the backup has answered every message, and has the whole log, the commit number and an open window. */
     boolean hasAcknowledgedAll() {
         return joined
                 && durableOpNumber == state.getOpNumber()
                 && commitNumber == state.getCommitNumber()
-                && waitingSinceMillis == NOT_WAITING;
+                && waitingSinceMillis == NOT_WAITING
+                && window == ReceiveWindow.OPEN;
     }
 
     /** Probes a backup that has not acknowledged everything. Once all have, the group is idle and sends nothing. */

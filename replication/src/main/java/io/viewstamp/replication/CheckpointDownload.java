@@ -21,6 +21,9 @@ final class CheckpointDownload {
 
     final long opNumber;
 
+    /** The host has asked for this checkpoint, and needs it even if the commit number is beyond it. */
+    boolean isRequested;
+
     private final ReplicaContext context;
     private final String source;
     private final long sizeBytes;
@@ -136,6 +139,14 @@ final class CheckpointDownload {
     void install() {
         Objects.requireNonNull(replaceStateMachine).run();
         context.state.resetToCheckpoint(opNumber);
+        context.host.onEvent(ProtocolEvent.CHECKPOINT_INSTALLED);
+    }
+
+    /** Replaces the host's checkpoint and keeps the log, whose commit number must have reached {@link #opNumber}. */
+    void installBeforeLog() {
+        Objects.requireNonNull(replaceStateMachine).run();
+        context.state.adoptCheckpoint(opNumber);
+        context.state.writeChanges();
         context.host.onEvent(ProtocolEvent.CHECKPOINT_INSTALLED);
     }
 

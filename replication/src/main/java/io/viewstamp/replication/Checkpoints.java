@@ -11,6 +11,11 @@ public interface Checkpoints {
     /** Opens the checkpoint that the last {@link ReplicaStorage#rewrite} named. It stays readable until closed. */
     Reader openReader(long opNumber);
 
+    /** Returns false if a download of {@code sizeBytes} must wait for disk space or memory. The offer is repeated. */
+    default boolean canReceive(long sizeBytes) {
+        return true;
+    }
+
     /** Starts to receive another replica's checkpoint file. */
     Receiver openReceiver(long opNumber, long sizeBytes);
 

@@ -23,8 +23,10 @@ public sealed interface Message {
      * Acknowledges the log up to {@code durableOpNumber}.
      *
      * @param resend asks the primary to continue after {@code receivedOpNumber}
+     * @param window always open for a primary below feature level 4
      */
-    record PrepareOk(long durableOpNumber, long receivedOpNumber, long commitNumber, boolean resend)
+    record PrepareOk(
+            long durableOpNumber, long receivedOpNumber, long commitNumber, boolean resend, ReceiveWindow window)
             implements Message {}
 
     /**

@@ -61,11 +61,15 @@ public final class MessageCodec {
                 output.writeLong(message.commitNumber());
             }
             case PrepareOk message -> {
-                output.writeByte(2);
+                // An open window has the format of release 0.3.0.
+                output.writeByte(message.window() == ReceiveWindow.OPEN ? 2 : 50);
                 output.writeLong(message.durableOpNumber());
                 output.writeLong(message.receivedOpNumber());
                 output.writeLong(message.commitNumber());
                 output.writeBoolean(message.resend());
+                if (message.window() != ReceiveWindow.OPEN) {
+                    output.writeUTF(message.window().name());
+                }
             }
             case Commit message -> {
                 output.writeByte(3);
@@ -253,7 +257,13 @@ public final class MessageCodec {
         int type = input.readUnsignedByte();
         return switch (type) {
             case 1 -> new Prepare(input.readLong(), readEntries(input), input.readLong());
-            case 2 -> new PrepareOk(input.readLong(), input.readLong(), input.readLong(), input.readBoolean());
+            case 2, 50 ->
+                new PrepareOk(
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readBoolean(),
+                        type == 2 ? ReceiveWindow.OPEN : readWindow(input));
             case 3 -> new Commit(input.readLong(), input.readLong(), input.readLong());
             case 4 -> new ConfirmView(input.readLong());
             case 5 -> new ConfirmViewOk(input.readLong());
@@ -402,5 +412,14 @@ public final class MessageCodec {
         byte[] bytes = new byte[length];
         input.readFully(bytes);
         return bytes;
+    }
+
+    private static ReceiveWindow readWindow(DataInput input) throws IOException {
+        String name = input.readUTF();
+        try {
+            return ReceiveWindow.valueOf(name);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("unknown receive window " + name, e);
+        }
     }
 }

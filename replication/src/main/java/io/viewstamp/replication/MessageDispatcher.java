@@ -228,6 +228,20 @@ final class MessageDispatcher {
         } else if (metadata.mode == Mode.MEMBER) {
             context.send(sender, new StartViewChange());
         }
+        if (message instanceof CheckpointOffer offer && offer.transferId() == context.checkpointRequestId) {
+            startRequestedDownload(sender, offer);
+        } else if (message instanceof PrepareOk ok) {
+            stateSource.onLogReceived(sender, ok.receivedOpNumber());
+        }
+    }
+
+    private void startRequestedDownload(String source, CheckpointOffer offer) {
+        if (context.download == null
+                && offer.opNumber() > context.state.getCheckpointOpNumber()
+                && context.host.getCheckpoints().canReceive(offer.sizeBytes())) {
+            context.download = new CheckpointDownload(context, source, offer.opNumber(), offer.sizeBytes());
+            context.download.isRequested = true;
+        }
     }
 
     private void respondToPoll(String sender, RecoveryPoll poll) {

@@ -35,6 +35,7 @@ final class Primary implements Role {
     private final List<BackupProgress> backups = new ArrayList<>();
     private final ReadRounds readRounds;
     private final NoteRounds noteRounds;
+    private final WriteWindow writeWindow;
     private @Nullable SummaryCollection summaryCollection;
     private final AppendWindow appendWindow = new AppendWindow();
     private @Nullable ReconfigurationRequest reconfiguration;
@@ -55,6 +56,7 @@ final class Primary implements Role {
         backups.sort(Comparator.comparingInt(backup -> (context.self + backup.node).hashCode() * HASH_MULTIPLIER));
         readRounds = new ReadRounds(context, backups);
         noteRounds = new NoteRounds(context, backups);
+        writeWindow = new WriteWindow(context, backups);
     }
 
     @Override
@@ -90,9 +92,8 @@ final class Primary implements Role {
         return canAppend() && appendWindow.isOpen(getUncommittedBytes()) && !isWaitingForLearner();
     }
 
-    boolean hasCommittedEntries(String node) {
-        BackupProgress backup = findBackup(node);
-        return backup != null && backup.getDurableOpNumber() >= state.getCommitNumber();
+    WriteWindow getWriteWindow() {
+        return writeWindow;
     }
 
     private boolean isWaitingForLearner() {
@@ -206,7 +207,7 @@ final class Primary implements Role {
 
     @Override
     public void flush() {
-        backups.forEach(BackupProgress::sendPrepares);
+        sendPrepares();
         if (serving) {
             backups.forEach(BackupProgress::sendCommitNumber);
         }
@@ -215,6 +216,14 @@ final class Primary implements Role {
             summaryCollection.sendRequests();
         }
         noteRounds.flush();
+    }
+
+    private void sendPrepares() {
+        for (BackupProgress backup : backups) {
+            if (writeWindow.includesBackup(backup)) {
+                backup.sendPrepares();
+            }
+        }
     }
 
     @Override
@@ -229,9 +238,14 @@ final class Primary implements Role {
         for (BackupProgress backup : backups) {
             backup.retransmit();
             backup.checkForStall();
+            if (backup.getWindow() != ReceiveWindow.OPEN && writeWindow.includesBackup(backup)) {
+                // The failure of another member may have made the quorum depend on this one.
+                backup.sendPrepares();
+            }
             responsiveCount += backup.isResponsive() ? 1 : 0;
         }
         readRounds.tick();
+        writeWindow.tick();
         noteRounds.tick();
         if (summaryCollection != null) {
             summaryCollection.tick();
@@ -271,6 +285,7 @@ final class Primary implements Role {
                 && readRounds.isIdle()
                 && noteRounds.isIdle()
                 && appendWindow.isAtMaximum()
+                && !writeWindow.isPacedByTransfer()
                 && summaryCollection == null
                 && reconfiguration == null;
     }
@@ -313,7 +328,7 @@ final class Primary implements Role {
         if (!getCaughtUpBackups().contains(node)) {
             return false;
         }
-        backups.forEach(BackupProgress::sendPrepares);
+        sendPrepares();
         context.host.onEvent(ProtocolEvent.PRIMARY_TRANSFERRED);
         Metadata metadata = context.metadata;
         context.transitions.startViewChange(

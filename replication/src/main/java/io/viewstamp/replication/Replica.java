@@ -37,11 +37,11 @@ public interface Replica {
     /** Returns true if a client's command should be submitted now. The service's own entries need not wait for that. */
     boolean isAcceptingCommands();
 
-    /** Returns true if this is the primary, and {@code backup} has acknowledged every committed entry. */
-    boolean hasCommittedEntries(String backup);
+    /** On a primary, returns the window for clients' commands, which follows its own and those of its backups. */
+    ReceiveWindow getWriteWindow();
 
-    /** Returns true if another {@code member} has recently sent a recovery poll. A hint that is valid in any role. */
-    boolean isMemberRecovering(String member);
+    /** Returns the member that determines {@link #getWriteWindow}. */
+    String getLimitingMember();
 
     /**
      * Appends a command; may be called from within {@link ReplicaHost#execute}, {@link ReplicaHost#onServingChanged}
@@ -85,14 +85,26 @@ public interface Replica {
     /** The host has durably stored a checkpoint of the state after {@code opNumber}; the log before it is dropped. */
     void onCheckpointWritten(long opNumber);
 
+    /**
+     * Asks the primary once for its checkpoint, and downloads it if it is later than this replica's. A host that does not
+     * execute the log can shorten it only in this way.
+     */
+    void requestCheckpoint();
+
     /** Issues {@link ReplicaStorage#rewrite}, so that this group's earlier WAL records become obsolete. */
     void rewriteStorage();
+
+    /** Returns 0 without a checkpoint. */
+    long getCheckpointOpNumber();
 
     /** Returns the size of the log entries after the latest checkpoint, for the host's checkpoint policy. */
     long getLogBytesSinceCheckpoint();
 
     /** Returns the size of all entries in memory. */
     long getLogBytes();
+
+    /** Returns the size of the entries after the commit number. */
+    long getUncommittedLogBytes();
 
     /** Returns the highest op-number that was passed to the host or covered by an installed checkpoint. */
     long getCommitNumber();

@@ -26,11 +26,15 @@ final class ReplicaContext {
     final Transitions transitions;
     final ReadBarriers readBarriers;
     final LossDeclarations lossDeclarations;
+    final StateSource stateSource;
     final AbandonedIncarnations abandonedIncarnations = new AbandonedIncarnations();
 
     /** Outlives roles and transfers: a checkpoint is committed state, valid in every later view and epoch. */
     @Nullable
     CheckpointDownload download;
+
+    /** Identifies the offer that answers {@link Replica#requestCheckpoint}; 0 if there has been no request. */
+    long checkpointRequestId;
 
     /** Empty in every role but {@link ViewChange}. */
     ReceivedEntries receivedEntries = new ReceivedEntries();
@@ -63,6 +67,7 @@ final class ReplicaContext {
         readBarriers = new ReadBarriers(host, readClock);
         transitions = new Transitions(this);
         lossDeclarations = new LossDeclarations(this);
+        stateSource = new StateSource(this);
     }
 
     List<String> getMembers() {
@@ -140,6 +145,10 @@ final class ReplicaContext {
         metadata.stateLost = true;
         metadata.declaredLost.clear();
         incarnationForgotten = true;
+    }
+
+    boolean isWindowClosed() {
+        return host.getReceiveWindow() == ReceiveWindow.CLOSED;
     }
 
     void discardDownload() {

@@ -37,7 +37,20 @@ public interface ReplicaHost {
     /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
     default void expectMessageFrom(String node) {}
 
-    /** Returns how much log before the checkpoint may stay for members that lag. 0 also ends their transfers. */
+    /** Returns which entries this node has room for. Called for each message with entries, so it must be fast. */
+    default ReceiveWindow getReceiveWindow() {
+        return ReceiveWindow.OPEN;
+    }
+
+    /** Returns false if {@code node} cannot decode a {@link Message.PrepareOk} whose window is not open. */
+    default boolean decodesReceiveWindows(String node) {
+        return true;
+    }
+
+    /**
+     * Returns how much log before the checkpoint may stay for members that lag. A transfer that advances may exceed
+     * it, and then slows the clients' writes. 0 ends that transfer too.
+     */
     default long getMaxRetainedLogBytes() {
         return Long.MAX_VALUE;
     }

@@ -25,8 +25,14 @@ final class StateSource {
     /** The log after {@code opNumber}, and the checkpoint at {@code opNumber} if there is a reader.
      *
      * @param readMillis when the pin was set or data was last requested
+     * @param isAdvancing the node has requested a chunk or later entries, and not only repeated its first request
      */
-    private record Pin(long opNumber, Checkpoints.@Nullable Reader reader, long usedMillis, long readMillis) {}
+    private record Pin(
+            long opNumber,
+            Checkpoints.@Nullable Reader reader,
+            long usedMillis,
+            long readMillis,
+            boolean isAdvancing) {}
 
     private final ReplicaContext context;
     private final ReplicaState state;
@@ -44,6 +50,7 @@ final class StateSource {
             // A node that leaves an offer unused may have no memory for it, and a later checkpoint may be smaller.
             if (pin != null
                     && pin.reader() != null
+                    && afterOpNumber >= 0
                     && context.clock.getMillisSince(pin.readMillis()) <= Timeouts.DOWNLOAD_STALL_MILLIS) {
                 renewPin(node);
                 context.send(
@@ -55,13 +62,13 @@ final class StateSource {
                 return;
             }
             long opNumber = state.getCheckpointOpNumber();
-            Checkpoints.Reader reader = pinCheckpoint(node, opNumber);
+            Checkpoints.Reader reader = pinCheckpoint(node, opNumber, false);
             if (reader != null) {
                 context.send(node, new CheckpointOffer(request.transferId(), opNumber, reader.getSizeBytes()));
             }
             return;
         }
-        setPin(node, afterOpNumber, null);
+        pinLog(node, afterOpNumber);
         long lastOpNumber = includeUncommitted ? state.getOpNumber() : state.getCommitNumber();
         List<byte[]> entries = afterOpNumber < lastOpNumber
                 ? state.log.getEntries(afterOpNumber, lastOpNumber, MAX_REPLY_BYTES)
@@ -76,7 +83,7 @@ final class StateSource {
             onGetState(node, new GetState(request.transferId(), afterOpNumber, false), includeUncommitted);
             return;
         }
-        setPin(node, afterOpNumber, null);
+        pinLog(node, afterOpNumber);
         List<byte[]> entries = state.log.getEntries(afterOpNumber, lastOpNumber, MAX_REPLY_BYTES);
         byte[] digest = ReceivedEntries.computeDigest(entries);
         context.send(
@@ -85,7 +92,7 @@ final class StateSource {
     }
 
     void onGetChunk(String node, GetCheckpointChunk request) {
-        Checkpoints.Reader reader = pinCheckpoint(node, request.opNumber());
+        Checkpoints.Reader reader = pinCheckpoint(node, request.opNumber(), true);
         if (reader == null || request.offset() < 0 || request.offset() >= reader.getSizeBytes()) {
             sendChunk(node, request, new byte[0]);
             return;
@@ -103,7 +110,9 @@ final class StateSource {
 
     private void renewPin(String node) {
         pins.computeIfPresent(
-                node, (_, pin) -> new Pin(pin.opNumber(), pin.reader(), context.clock.getMillis(), pin.readMillis()));
+                node,
+                (_, pin) -> new Pin(
+                        pin.opNumber(), pin.reader(), context.clock.getMillis(), pin.readMillis(), pin.isAdvancing()));
     }
 
     private void sendChunk(String node, GetCheckpointChunk request, byte[] bytes) {
@@ -111,7 +120,12 @@ final class StateSource {
         context.send(node, new CheckpointChunk(request.opNumber(), request.offset(), bytes, checksum));
     }
 
-    private Checkpoints.@Nullable Reader pinCheckpoint(String node, long opNumber) {
+    private void pinLog(String node, long afterOpNumber) {
+        Pin pin = pins.get(node);
+        setPin(node, afterOpNumber, null, pin == null || pin.reader() != null || afterOpNumber != pin.opNumber());
+    }
+
+    private Checkpoints.@Nullable Reader pinCheckpoint(String node, long opNumber, boolean isAdvancing) {
         Pin pin = pins.get(node);
         Checkpoints.Reader reader = pin != null && pin.opNumber() == opNumber ? pin.reader() : null;
         if (reader == null && opNumber > 0 && opNumber == state.getCheckpointOpNumber()) {
@@ -119,33 +133,64 @@ final class StateSource {
             reader = context.host.getCheckpoints().openReader(opNumber);
         }
         if (reader != null) {
-            setPin(node, opNumber, reader);
+            setPin(node, opNumber, reader, isAdvancing);
         }
         return reader;
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void setPin(String node, long opNumber, Checkpoints.@Nullable Reader reader) {
+    private void setPin(String node, long opNumber, Checkpoints.@Nullable Reader reader, boolean isAdvancing) {
         long nowMillis = context.clock.getMillis();
-        Pin previous = pins.put(node, new Pin(opNumber, reader, nowMillis, nowMillis));
+        Pin previous = pins.put(node, new Pin(opNumber, reader, nowMillis, nowMillis, isAdvancing));
         if (previous != null && previous.reader() != reader) {
             release(previous);
         }
+    }
+
+    /** A backup that acknowledges the log beyond the checkpoint needs none of the entries before it. */
+    void onLogReceived(String node, long opNumber) {
+        Pin pin = pins.isEmpty() ? null : pins.get(node);
+        if (pin != null && pin.reader() == null && opNumber >= state.getCheckpointOpNumber()) {
+            pins.remove(node);
+        }
+    }
+
+    /** Returns true if a transfer keeps more log than the host has memory for. */
+    boolean exceedsRetentionLimit() {
+        return !pins.isEmpty() && isBeyondRetentionLimit(getPinnedOpNumber());
+    }
+
+    private boolean isBeyondRetentionLimit(long opNumber) {
+        long checkpointOpNumber = state.getCheckpointOpNumber();
+        return opNumber < checkpointOpNumber
+                && state.log.getEndOffset(checkpointOpNumber) - state.log.getEndOffset(opNumber)
+                        > context.host.getMaxRetainedLogBytes();
     }
 
     void releaseExpiredPins() {
         if (pins.isEmpty()) {
             return;
         }
-        pins.values().removeIf(pin -> {
-            boolean expired = context.clock.getMillisSince(pin.usedMillis()) > Timeouts.DOWNLOAD_STALL_MILLIS
-                    || state.log.getBytesAfter(pin.opNumber()) > MAX_PINNED_BYTES
-                    || pin.opNumber() > state.getOpNumber();
+        pins.entrySet().removeIf(entry -> {
+            boolean expired = isExpired(entry.getKey(), entry.getValue());
             if (expired) {
-                release(pin);
+                release(entry.getValue());
             }
             return expired;
         });
+    }
+
+    private boolean isExpired(String node, Pin pin) {
+        long unusedMillis = context.clock.getMillisSince(pin.usedMillis());
+        if (unusedMillis > Timeouts.DOWNLOAD_STALL_MILLIS
+                || state.log.getBytesAfter(pin.opNumber()) > MAX_PINNED_BYTES
+                || pin.opNumber() > state.getOpNumber()) {
+            return true;
+        }
+        return isBeyondRetentionLimit(pin.opNumber())
+                && (!pin.isAdvancing()
+                        || context.host.getMaxRetainedLogBytes() == 0
+                        || (unusedMillis > Timeouts.WINDOW_WAIT_MILLIS && !context.host.isReachable(node)));
     }
 
     boolean hasPins() {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * lost; or they complete the log of a view, which the replica enters in the same write.
  */
 final class StateTransfer {
+    private static final int MAX_NARROW_REPLY_BYTES = 128 * 1024;
+
     private final ReplicaContext context;
     private final ReplicaState state;
     private final String source;
@@ -96,12 +98,12 @@ final class StateTransfer {
     }
 
     void onMessage(String sender, Message message) {
-        if (!sender.equals(source) || isComplete()) {
+        if (!sender.equals(source) || isComplete() || (message instanceof NewState && context.isWindowClosed())) {
             return;
         }
         if (message instanceof NewState reply && reply.transferId() == id) {
             exhausted = reply.entries().isEmpty() && reply.firstOpNumber() == getStagedOpNumber() + 1;
-            if (stage(reply.firstOpNumber(), reply.entries(), reply.commitNumber())) {
+            if (stage(reply.firstOpNumber(), limitToWindow(reply.entries()), reply.commitNumber())) {
                 advance();
             }
         } else if (message instanceof NewState reply) {
@@ -111,12 +113,25 @@ final class StateTransfer {
         } else if (message instanceof CheckpointOffer offer
                 && offer.transferId() == id
                 && offer.opNumber() > getStagedOpNumber()
-                && !isDownloading()) {
+                && !isDownloading()
+                && context.host.getCheckpoints().canReceive(offer.sizeBytes())) {
             staged.clear();
             stagedAfterOpNumber = state.getCommitNumber();
             context.discardDownload();
             context.download = new CheckpointDownload(context, source, offer.opNumber(), offer.sizeBytes());
         }
+    }
+
+    /** A whole reply could exceed the room that a window has once it is no longer open. The rest is requested again. */
+    private List<byte[]> limitToWindow(List<byte[]> entries) {
+        if (context.host.getReceiveWindow() == ReceiveWindow.OPEN) {
+            return entries;
+        }
+        int count = 0;
+        for (long bytes = 0; count < entries.size() && bytes < MAX_NARROW_REPLY_BYTES; count++) {
+            bytes += entries.get(count).length;
+        }
+        return entries.subList(0, count);
     }
 
     /**

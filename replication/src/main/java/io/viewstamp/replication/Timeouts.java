@@ -53,6 +53,9 @@ final class Timeouts {
     /** Entries stay in memory this long after a checkpoint, for members that lag slightly. */
     static final long LOG_TRIM_DELAY_MILLIS = 1_000;
 
+    /** Clients wait this long for the receive window of a backup that the quorum does not need. Then it stays behind. */
+    static final long WINDOW_WAIT_MILLIS = 2_000;
+
     static final long RECONFIGURATION_REQUEST_MILLIS = 5_000;
     static final long LEARNER_DISMISSAL_MILLIS = 10_000;
 

@@ -36,7 +36,7 @@ public final class ViewstampedReplica implements Replica {
         context = new ReplicaContext(host, metadata);
         state = context.state;
         transitions = context.transitions;
-        stateSource = new StateSource(context);
+        stateSource = context.stateSource;
         dispatcher = new MessageDispatcher(context, stateSource);
     }
 
@@ -169,7 +169,7 @@ public final class ViewstampedReplica implements Replica {
             if (failed) {
                 host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_FAILED);
             }
-            if (failed || download.opNumber <= state.getCommitNumber()) {
+            if (failed || !tryUseDownload(download)) {
                 context.discardDownload();
             }
         }
@@ -198,6 +198,20 @@ public final class ViewstampedReplica implements Replica {
                 && state.log.getBaseOpNumber() == state.getCheckpointOpNumber();
     }
 
+    /** Returns false once {@code download} is obsolete, or installed as a requested one. A transfer installs any other. */
+    private boolean tryUseDownload(CheckpointDownload download) {
+        if (download.opNumber > state.getCommitNumber()) {
+            return true;
+        }
+        if (!download.isRequested || download.opNumber <= state.getCheckpointOpNumber() || isServing()) {
+            return false;
+        }
+        if (download.isLoaded()) {
+            download.installBeforeLog();
+        }
+        return !download.isLoaded();
+    }
+
     private boolean isServing() {
         return transitions.getRole() instanceof Primary primary && primary.isServing();
     }
@@ -222,9 +236,7 @@ public final class ViewstampedReplica implements Replica {
         if (retained && context.clock.getMillisSince(checkpointMillis) < Timeouts.LOG_TRIM_DELAY_MILLIS) {
             return;
         }
-        if (maxRetainedBytes == 0 && stateSource.getPinnedOpNumber() < state.getCheckpointOpNumber()) {
-            stateSource.close();
-        }
+
         long opNumber = Math.min(state.getCheckpointOpNumber(), stateSource.getPinnedOpNumber());
         if (retained && transitions.getRole() instanceof Primary primary) {
             opNumber = Math.min(opNumber, primary.getRetainedOpNumber());
@@ -268,13 +280,17 @@ public final class ViewstampedReplica implements Replica {
     }
 
     @Override
-    public boolean hasCommittedEntries(String backup) {
-        return transitions.getRole() instanceof Primary primary && primary.hasCommittedEntries(backup);
+    public ReceiveWindow getWriteWindow() {
+        return transitions.getRole() instanceof Primary primary
+                ? primary.getWriteWindow().computeWindow()
+                : ReceiveWindow.OPEN;
     }
 
     @Override
-    public boolean isMemberRecovering(String member) {
-        return context.health.isRecovering(member);
+    public String getLimitingMember() {
+        return transitions.getRole() instanceof Primary primary
+                ? primary.getWriteWindow().getLimitingMember()
+                : context.self;
     }
 
     @Override
@@ -286,6 +302,7 @@ public final class ViewstampedReplica implements Replica {
             return REJECTED;
         }
         state.append(command);
+        primary.getWriteWindow().onAppended(command.length);
         return state.getOpNumber();
     }
 
@@ -333,9 +350,23 @@ public final class ViewstampedReplica implements Replica {
     }
 
     @Override
+    public void requestCheckpoint() {
+        if (context.download == null && !context.isPrimary(context.self)) {
+            context.checkpointRequestId = host.getRandom().nextLong();
+            // No log begins before op-number 0, so the answer is an offer.
+            context.send(context.getPrimary(), new Message.GetState(context.checkpointRequestId, -1, true));
+        }
+    }
+
+    @Override
     public void rewriteStorage() {
         state.requestRewrite();
         state.writeChanges();
+    }
+
+    @Override
+    public long getCheckpointOpNumber() {
+        return state.getCheckpointOpNumber();
     }
 
     @Override
@@ -346,6 +377,11 @@ public final class ViewstampedReplica implements Replica {
     @Override
     public long getLogBytes() {
         return state.log.getBytesAfter(state.log.getBaseOpNumber());
+    }
+
+    @Override
+    public long getUncommittedLogBytes() {
+        return state.log.getBytesAfter(state.getCommitNumber());
     }
 
     @Override

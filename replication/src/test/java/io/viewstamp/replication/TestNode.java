@@ -33,6 +33,8 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     boolean exited;
     boolean diskTrusted = true;
     long syncMillis;
+    ReceiveWindow receiveWindow = ReceiveWindow.OPEN;
+    boolean decodesReceiveWindows = true;
     int abandonedReadsCount;
     Disk durableDisk;
 
@@ -332,5 +334,15 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     @Override
     public void onEvent(ProtocolEvent event) {
         group.eventCounts.merge(event, 1, Integer::sum);
+    }
+
+    @Override
+    public ReceiveWindow getReceiveWindow() {
+        return receiveWindow;
+    }
+
+    @Override
+    public boolean decodesReceiveWindows(String node) {
+        return group.getNode(node).decodesReceiveWindows;
     }
 }

@@ -9,7 +9,6 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
-import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.frontend.ClientConnection;
@@ -46,7 +45,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +97,8 @@ public final class NodeInstance {
             Storage storage,
             Supervisor supervisor) {
         this.supervisor = supervisor;
-        MemoryLedger ledger = new MemoryLedger(identity.name(), budget);
+        MemoryLedger ledger =
+                new MemoryLedger(identity.name(), budget, options.historyBudgetBytes(), storage.getSegmentSizeBytes());
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
@@ -124,13 +123,13 @@ public final class NodeInstance {
                 storage,
                 runtime.getBlockingExecutor(),
                 new RouteTable(transport),
-                new DiskReservations(),
+                ledger.getDiskReservations(),
                 new RenewalBacklog(runtime.getNanoTime()),
                 this::callControlPlane,
                 supervisor::onExitRequired);
-        AtomicLong nodeHistoryBytes = new AtomicLong();
+
         for (Loop loop : transport.getReplicaLoops()) {
-            replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
+            replicaLoops.add(new ReplicaLoop(loop, context));
         }
         getDispatchers = replicaLoops.stream()
                 .map(loop -> new GetDispatcher(loop, replicaLoops, context))

@@ -7,9 +7,9 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */
@@ -134,6 +134,9 @@ public interface GroupService {
     /** Captures the state, in time independent of the number of keys. Call it through {@link #runAfterApplied}. */
     Snapshot takeSnapshot();
 
+    /** As {@link #takeSnapshot}, for a private copy that executes {@code commands}. It has the history only if one of them reads it. */
+    Snapshot takeSnapshotFor(Collection<byte[]> commands);
+
     /** Returns this replica's counters, which may lag. */
     NamespaceInfo getInfo();
 
@@ -150,9 +153,6 @@ public interface GroupService {
     /** Returns the heap that superseded versions and events use. */
     long getHistoryBytes();
 
-    /** Returns the part of it that a paged list or a backup in progress needs. */
-    long getListedHistoryBytes();
-
     /** Returns the revisions that the readers of this replica still need. */
     HistoryPins getHistoryPins();
     /** Estimates the heap of the keys, sessions, elections and client table, in constant time. */
@@ -164,6 +164,6 @@ public interface GroupService {
     /** Returns the work of the entries so far, which a replay would repeat, as the equivalent number of small records. */
     long getProcessedRecordCount();
 
-    /** Returns a function that estimates the heap for each of a sequence of logged commands, if they were executed next. */
-    ToLongFunction<byte[]> createCostEstimator();
+    /** Returns the logged allocation of the state, or 0 if there is none. */
+    long getAllocatedBytes();
 }

@@ -1,6 +1,9 @@
 package io.viewstamp.statemachine;
 
-/** Estimates the heap of replicated state. No execution depends on these figures, so a release may change them. */
+/**
+ * Estimates the heap of replicated state. Execution compares these figures with the logged allocation, so a release
+ * that changes one needs a feature level for that.
+ */
 public final class HeapSizes {
     /** The heap of one session, including the primary's timer for it. */
     public static final int SESSION_BYTES = 384;

@@ -15,16 +15,4 @@ public record HistoryLimits(long oldBytes, long recentBytes, long pinnedBytes, b
     public HistoryLimits(long oldBytes, long recentBytes, long pinnedBytes) {
         this(oldBytes, recentBytes, pinnedBytes, true);
     }
-
-    public HistoryLimits withKeepsDeletedKeys(boolean keepsKeys) {
-        return new HistoryLimits(oldBytes, recentBytes, pinnedBytes, keepsKeys);
-    }
-
-    public HistoryLimits limitTo(long maxBytes) {
-        return new HistoryLimits(
-                Math.min(oldBytes, maxBytes),
-                Math.min(recentBytes, maxBytes),
-                Math.min(pinnedBytes, maxBytes),
-                keepsDeletedKeys);
-    }
 }

@@ -5,10 +5,13 @@ import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * The revisions that the readers of one replica still need. Pins are implicit, expire, and are not replicated. They
@@ -19,7 +22,7 @@ public final class HistoryPins {
     public static final long NO_REVISION = Long.MAX_VALUE;
 
     private static final int MAX_OWNED_PIN_COUNT = 16_384;
-    private static final int MIN_FIRST_PAGE_BYTES = 16 * 1024;
+
     private static final long EXPIRY_GRANULARITY_MILLIS = 500;
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
@@ -39,8 +42,6 @@ public final class HistoryPins {
     /** The pins that only expire: by rounded expiry time, the oldest revision. */
     private final TreeMap<Long, Long> unownedPins = new TreeMap<>();
 
-    private final ActiveListings localListings = new ActiveListings();
-    private final ActiveListings memberListings = new ActiveListings();
     private long nextPinId;
 
     public HistoryPins(ServiceContext context, NamespaceOptions options) {
@@ -58,19 +59,16 @@ public final class HistoryPins {
         return findOldestRevision(false);
     }
 
-    /** Returns the oldest revision of a paged list that is reading from this replica, or {@link #NO_REVISION}. */
-    public long getOldestLocalListingRevision() {
-        return localListings.getOldestRevision(getNowMillis());
+    /** Returns the revisions of the pins that may belong to a paged list, on this member or another. */
+    public NavigableSet<Long> getListedRevisions() {
+        removeExpiredPins();
+        NavigableSet<Long> revisions = new TreeSet<>(unownedPins.values());
+        pinsByRevision.stream().filter(HistoryPins::mayBelongToList).forEach(pin -> revisions.add(pin.revision()));
+        return revisions;
     }
 
-    /** Adds what another member has reported as its {@link #getOldestLocalListingRevision}. */
-    public void addMemberListing(long revision) {
-        memberListings.addListing(revision, getNowMillis() + ActiveListings.TIMEOUT_MILLIS);
-    }
-
-    /** Returns the oldest revision of a paged list on any member, or {@link #NO_REVISION}. */
-    public long getOldestListingRevision() {
-        return Math.min(getOldestLocalListingRevision(), memberListings.getOldestRevision(getNowMillis()));
+    private static boolean mayBelongToList(Pin pin) {
+        return pin.owner() instanceof NextPage || pin.owner() instanceof Member;
     }
 
     private long findOldestRevision(boolean includesMembers) {
@@ -118,24 +116,13 @@ public final class HistoryPins {
                 addUnownedPin(request.getRevision(), options.maxHistoryAgeMillis());
             }
             ByteString bound = request.getDescending() ? request.getRangeEnd() : request.getKey();
-            NextPage owner = new NextPage(request.getRevision(), bound.hashCode());
-            if (!page.getMore() && pinsByOwner.containsKey(owner)) {
-                localListings.finishListing(request.getRevision(), getNowMillis());
-            }
-            releasePin(owner);
+            releasePin(new NextPage(request.getRevision(), bound.hashCode()));
         }
         if (page.getMore() && request.getSortTarget() == RangeRequest.SortTarget.KEY) {
             long revision = request.getRevision() == 0 ? page.getRevision() : request.getRevision();
             ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
             ByteString bound = request.getDescending() ? lastKey : lastKey.concat(ZERO_BYTE);
             addPin(new NextPage(revision, bound.hashCode()), revision);
-            // Many readers want only a first page of a few keys.
-            int pageBytes = page.getSerializedSize();
-            if (request.getRevision() != 0 || pageBytes >= MIN_FIRST_PAGE_BYTES) {
-                long timeoutMillis =
-                        ActiveListings.TIMEOUT_MILLIS + pageBytes / ActiveListings.MIN_PAGE_BYTES_PER_MILLISECOND;
-                localListings.addListing(revision, getNowMillis() + timeoutMillis);
-            }
         }
     }
 
@@ -171,12 +158,21 @@ public final class HistoryPins {
         unownedPins.merge(expiryMillis, revision, Math::min);
     }
 
-    /** Removes the pins whose readers will fail anyway, so that they do not keep the history at its limit. */
-    public void removePinsBefore(long compactRevision) {
-        localListings.removeListingsBefore(compactRevision);
-        memberListings.removeListingsBefore(compactRevision);
-        while (!pinsByRevision.isEmpty() && pinsByRevision.first().revision() < compactRevision) {
-            pinsByOwner.remove(pinsByRevision.removeFirst().owner());
+    /**
+     * Removes the pins whose readers will fail anyway, so that they do not keep the history at its limit.
+     *
+     * @param isListed tells whether a compacted revision is still readable for lists
+     */
+    public void removePinsBefore(long compactRevision, LongPredicate isListed) {
+        for (Iterator<Pin> iterator = pinsByRevision.iterator(); iterator.hasNext(); ) {
+            Pin pin = iterator.next();
+            if (pin.revision() >= compactRevision) {
+                return;
+            }
+            if (!mayBelongToList(pin) || !isListed.test(pin.revision())) {
+                iterator.remove();
+                pinsByOwner.remove(pin.owner());
+            }
         }
     }
 

@@ -86,38 +86,13 @@ public interface ServiceContext {
         return HistoryLimits.UNLIMITED;
     }
 
-    /** Returns the revision of a list that may exceed the limits because writes wait for it, or {@link HistoryPins#NO_REVISION}. */
-    default long getProtectedRevision() {
-        return HistoryPins.NO_REVISION;
+    default MemoryReserver getMemoryReserver() {
+        return MemoryReserver.UNLIMITED;
     }
 
-    /**
-     * Checks that every reachable member has the memory and disk space for {@code addedBytes} of state. Only the
-     * primary's decisions may depend on the result, never an execution.
-     *
-     * @param mayUseReserve true for sessions and elections
-     */
-    default CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
-        return CapacityResult.AVAILABLE;
-    }
-
-    /** Checks that every reachable member has the heap that one write needs while it executes. */
-    default CapacityResult checkExecutionCapacity(long costBytes) {
-        return CapacityResult.AVAILABLE;
-    }
-
-    /**
-     * Charges a client's write to the windows of the members. Returns false, and charges nothing, if it must wait.
-     *
-     * @param isHighPriority true for deletions, sessions and elections
-     */
-    default boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
+    /** Returns false if a client's write, whose execution may take {@code costBytes} of heap, must wait. */
+    default boolean admitsWrite(WritePriority priority, long costBytes) {
         return true;
-    }
-
-    /** Charges a deletion that {@link #tryChargeWrite} has refused to the allowance of members that lack disk space. */
-    default boolean tryChargeDeletion(DeletionStep step, long costBytes) {
-        return false;
     }
 
     /** Returns this node's reason to refuse one more stream, or null. A stream that {@code isResumed} has a higher limit. */

@@ -50,14 +50,13 @@ public final class TestGroup implements ServiceContext {
     public long nowMillis = -123_456;
     public boolean isLogFull;
     public boolean areWritesThrottled;
+    public WritePriority minWritePriority = WritePriority.BULK;
     public boolean mayRenewalsBeWaiting;
     public HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
     public long groupId;
     public int supportedFeatureLevel = FeatureLevel.CURRENT;
     public boolean isCallerNode = true;
-    public long lastWriteCostBytes;
-    public long freeBytes = Long.MAX_VALUE;
-    public long reserveBytes;
+    public final TestReserver reserver = new TestReserver();
 
     /** Streams other than those of grants send only while this is positive. A test decrements it for each response. */
     public int deliveryCapacity = Integer.MAX_VALUE;
@@ -171,23 +170,35 @@ public final class TestGroup implements ServiceContext {
         }
     }
 
+    /** From now on the members have room for {@code freeBytes} more state, and for {@code reserveBytes} of coordination. */
+    public void limitMemory(long freeBytes, long reserveBytes) {
+        boolean wasUnlimited = reserver.limitBytes == Long.MAX_VALUE;
+        reserver.limitBytes = primary.getStateBytes() + freeBytes;
+        reserver.reserveLimitBytes = reserver.limitBytes + reserveBytes;
+        reserver.isShort = freeBytes <= 0;
+        nowMillis += 100;
+        if (wasUnlimited) {
+            // A primary never asks again after an unlimited reservation.
+            primary.stopServing();
+            primary.startServing();
+        }
+    }
+
     @Override
-    public CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
-        return addedBytes - (mayUseReserve ? reserveBytes : 0) <= freeBytes
-                ? CapacityResult.AVAILABLE
-                : CapacityResult.fromShortage("n2 lacks memory_bytes");
+    public MemoryReserver getMemoryReserver() {
+        return reserver;
     }
 
     @Override
     public @Nullable String findStreamShortage(boolean isResumed) {
-        CapacityResult capacity = checkCapacity(1, isResumed);
-        return capacity.hasCapacity() ? null : capacity.shortage();
+        return primary.getStateBytes() < (isResumed ? reserver.reserveLimitBytes : reserver.limitBytes)
+                ? null
+                : TestReserver.SHORTAGE;
     }
 
     @Override
-    public boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
-        lastWriteCostBytes = costBytes;
-        return !areWritesThrottled;
+    public boolean admitsWrite(WritePriority priority, long costBytes) {
+        return !areWritesThrottled && priority.compareTo(minWritePriority) >= 0;
     }
 
     @Override

@@ -245,4 +245,8 @@ public final class Storage implements Closeable {
             checkpoints.closeFiles();
         }
     }
+
+    public int getSegmentSizeBytes() {
+        return log.getSegmentSizeBytes();
+    }
 }

@@ -115,6 +115,10 @@ final class WriteAheadLog implements Closeable {
         return options.trustDisk();
     }
 
+    int getSegmentSizeBytes() {
+        return options.segmentSizeBytes();
+    }
+
     long getRunId() {
         return runId;
     }

@@ -69,16 +69,17 @@ public final class Membership {
                 .build();
     }
 
-    public void start(long freeBytes, int featureLevel) {
+    public void start(long freeBytes, long usedBytes, int featureLevel) {
         ownEntry = ownEntry.toBuilder()
                 .setFreeBytes(freeBytes)
+                .setUsedBytes(usedBytes)
                 .setFeatureLevel(featureLevel)
                 .build();
         store.publishEntry(Entry.newBuilder().setMember(ownEntry));
     }
 
     /** Gossips this node's free capacity. Unless {@code exact}, a change by less than an eighth is not worth a flood. */
-    public void publishFreeBytes(long freeBytes, boolean exact) {
+    public void publishFreeBytes(long freeBytes, long usedBytes, boolean exact) {
         long publishedBytes = ownEntry.getFreeBytes();
         long toleranceBytes = exact || freeBytes == 0 || publishedBytes == 0
                 ? 0
@@ -86,6 +87,7 @@ public final class Membership {
         if (Math.abs(freeBytes - publishedBytes) > toleranceBytes) {
             ownEntry = ownEntry.toBuilder()
                     .setFreeBytes(freeBytes)
+                    .setUsedBytes(usedBytes)
                     .setIncarnation(ownEntry.getIncarnation() + 1)
                     .build();
             store.publishEntry(Entry.newBuilder().setMember(ownEntry));
@@ -109,6 +111,15 @@ public final class Membership {
     public long getFreeBytes(String node) {
         MemberEntry entry = entries.get(node);
         return entry != null && entry.hasFreeBytes() ? entry.getFreeBytes() : Long.MAX_VALUE;
+    }
+
+    /** Returns the fraction of its capacity that {@code node} would use with {@code addedBytes} more. */
+    public double getUsedFraction(String node, long addedBytes) {
+        double usedBytes = (double)
+                entries.getOrDefault(node, MemberEntry.getDefaultInstance()).getUsedBytes();
+        return getFreeBytes(node) == 0
+                ? 1
+                : (usedBytes + (double) addedBytes) / (usedBytes + (double) getFreeBytes(node));
     }
 
     /** A node that publishes no level has the first. */

@@ -113,7 +113,7 @@ public final class GossipManager implements Manager {
         });
         startedEmpty = getClusterId() == 0;
         disks.start();
-        membership.start(controller.getFreeBytes(), controller.getFeatureLevel());
+        membership.start(controller.getFreeBytes(), controller.getUsedBytes(), controller.getFeatureLevel());
         controller.setClusterFeatureLevel(cluster.computeFeatureLevel());
         prober.start();
         conditions.start();
@@ -580,7 +580,7 @@ public final class GossipManager implements Manager {
 
     private void onReportsRefreshed() {
         updateWatches();
-        membership.publishFreeBytes(controller.getFreeBytes(), false);
+        membership.publishFreeBytes(controller.getFreeBytes(), controller.getUsedBytes(), false);
         controller.setClusterFeatureLevel(cluster.computeFeatureLevel());
     }
 

@@ -52,6 +52,7 @@ final class BalancePlanner {
                         group.getFeatureLevel());
                 ranked.removeIf(candidate -> !cluster.health().isTrusted(candidate.node(), group.getMembers()));
                 int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
+                ranked.removeIf(candidate -> !ReliefPlanner.staysBelowCapacity(cluster, candidate.node(), group));
                 for (Candidate candidate : backoffs.selectAvailable(ranked, 1)) {
                     long gain = cluster.getNodeWeight(source)
                             - cluster.getNodeWeight(candidate.node())

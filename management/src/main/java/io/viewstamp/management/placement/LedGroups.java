@@ -16,7 +16,7 @@ public final class LedGroups {
     private final NavigableMap<Long, LedGroup> groupsById = new TreeMap<>();
     private final Map<String, Set<Long>> groupIdsByMember = new TreeMap<>();
 
-    /** The groups that have target members, or a backup that is not caught up. */
+    /** The groups that have target members, or a backup that is not caught up or is unloaded. */
     private final Set<Long> unsettledGroupIds = new HashSet<>();
 
     private final Set<Long> busyGroupIds = new TreeSet<>();
@@ -30,7 +30,9 @@ public final class LedGroups {
                 .forEach(member -> groupIdsByMember
                         .computeIfAbsent(member, _ -> new HashSet<>())
                         .add(groupId));
-        if (hasTarget || !group.replica().caughtUpBackups().containsAll(group.getBackups())) {
+        if (hasTarget
+                || !group.replica().unloadedBackups().isEmpty()
+                || !group.replica().caughtUpBackups().containsAll(group.getBackups())) {
             unsettledGroupIds.add(groupId);
         }
         if (isBusy) {

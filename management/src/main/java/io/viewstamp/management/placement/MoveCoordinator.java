@@ -87,6 +87,7 @@ public final class MoveCoordinator {
 
     private final RepairPlanner repairPlanner;
     private final BalancePlanner balancePlanner;
+    private final ReliefPlanner reliefPlanner;
     private final TransferPlanner transferPlanner;
     private final Map<Long, Move> moves = new LinkedHashMap<>();
     private Map<Long, LedGroup> ledGroups = Map.of();
@@ -110,6 +111,7 @@ public final class MoveCoordinator {
         transferBackoffs = new Backoffs(host);
         repairPlanner = new RepairPlanner(host, cluster, selector, replicaBackoffs, this::countPrimaries);
         balancePlanner = new BalancePlanner(cluster, selector, replicaBackoffs);
+        reliefPlanner = new ReliefPlanner(cluster, selector, replicaBackoffs);
         transferPlanner = new TransferPlanner(host, cluster, transferBackoffs);
         lastGroupSetChangeNanos = host.getNanoTime();
         lastActivityNanos = lastGroupSetChangeNanos - BALANCE_DELAY_NANOS;
@@ -281,7 +283,8 @@ public final class MoveCoordinator {
                         .flatMap(group -> group.getBackups().stream())
                         .noneMatch(cluster.health()::isImpaired);
         if (countMoves(Action.RECONFIGURE, true) == 0) {
-            startMove(balancePlanner.planReplicaMove(groups));
+            Step relief = reliefPlanner.planStep(groups);
+            startMove(relief != null ? relief : balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         }
         groups.stream()

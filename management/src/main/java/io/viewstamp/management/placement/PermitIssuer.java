@@ -119,7 +119,7 @@ public final class PermitIssuer {
                 || controller.tryReserveReplica(request.getGroup().getGroupId(), request.getReplicaBytes())) {
             return true;
         }
-        cluster.membership().publishFreeBytes(controller.getFreeBytes(), true);
+        cluster.membership().publishFreeBytes(controller.getFreeBytes(), controller.getUsedBytes(), true);
         return false;
     }
 

@@ -107,7 +107,9 @@ final class RepairPlanner {
             step = planTransfer(group, Reason.DRAIN, filterNodes(group.getBackups(), cluster::isActive));
         }
         for (String backup : group.getBackups()) {
-            if (step == null && cluster.needsReplacement(backup)) {
+            if (step == null
+                    && (cluster.needsReplacement(backup)
+                            || group.replica().unloadedBackups().contains(backup))) {
                 step = planSwap(group, Reason.REPAIR, backup);
             }
         }
@@ -138,7 +140,8 @@ final class RepairPlanner {
     Step planTransfer(LedGroup group, Reason reason, List<String> backups) {
         boolean busy = cluster.directory().getRequestRate(group.getGroupId()) >= MIN_BUSY_GROUP_RATE;
         return backups.stream()
-                .filter(node -> group.isHealthy(node, cluster))
+                .filter(node -> group.isHealthy(node, cluster)
+                        && !group.replica().unloadedBackups().contains(node))
                 .min(Comparator.comparing((String node) -> !cluster.isActive(node))
                         .thenComparing(node -> cluster.health().isImpaired(node))
                         .thenComparing(node -> busy && cluster.conditions().isWarmingUp(node))

@@ -61,6 +61,16 @@ public final class RequestQueue {
         drain();
     }
 
+    /** Dispatches {@code request} if the backlog waits for an event that this request does not need. */
+    public boolean tryOvertake(OpenRequest request) {
+        if (!blocked || backlogs.isEmpty()) {
+            return false;
+        }
+        boolean isDispatched = tryDispatch(request, loop.getNanoTime());
+        blocked = true;
+        return isDispatched;
+    }
+
     public void drain() {
         renewQuantum();
         while (!backlogs.isEmpty() && remainingWeight > 0) {

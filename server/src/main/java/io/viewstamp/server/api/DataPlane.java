@@ -108,7 +108,7 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
             long groupId,
             ReplicaReport report,
             boolean loading,
-            boolean lacksCapacity,
+            ReplicaCapacity capacity,
             NamespaceInfo info,
             long copyBytes,
             long requestCount) {}

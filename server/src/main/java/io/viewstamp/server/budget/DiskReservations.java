@@ -3,7 +3,7 @@ package io.viewstamp.server.budget;
 import java.util.function.Supplier;
 
 /**
- * The disk space of a node's checkpoint files that the latest measurement may not include: bytes that have yet to be
+ * The disk space of a node's checkpoint files and logs that the latest measurement may not include: bytes that have yet to be
  * written, and bytes that were written after that measurement began. Thread-safe.
  */
 public final class DiskReservations {
@@ -13,6 +13,10 @@ public final class DiskReservations {
     // Cumulative: all written bytes, and those that were written before the latest measurement began.
     private long writtenBytes;
     private long measuredBytes;
+
+// What the logs have added since the last measurement, and in the interval before, whose writes may still have been queued.
+private long logBytes;
+private long earlierLogBytes;
 
     /** Calls {@code probe}, which may block, and returns its result. Calls must not overlap. */
     public DiskSpace measureDisk(Supplier<DiskSpace> probe) {
@@ -24,6 +28,8 @@ public final class DiskReservations {
         synchronized (this) {
             disk = space;
             measuredBytes = earlierBytes;
+earlierLogBytes = logBytes;
+logBytes = 0;
         }
         return space;
     }
@@ -37,7 +43,20 @@ public final class DiskReservations {
     public synchronized boolean canReserve(long fileBytes, boolean hasObsoleteFiles) {
         long reservedBytes = unwrittenBytes + writtenBytes - measuredBytes;
         long marginBytes = reservedBytes > 0 || hasObsoleteFiles ? Math.min(fileBytes, disk.getWalBytes()) / 2 : 0;
-        return fileBytes < disk.freeBytes() - reservedBytes - marginBytes;
+        return fileBytes < disk.freeBytes() - getUnmeasuredBytes() - marginBytes;
+    }
+
+synchronized long getUnmeasuredBytes() {
+return unwrittenBytes + writtenBytes - measuredBytes + earlierLogBytes + logBytes;
+}
+
+synchronized void addLogBytes(long bytes) {
+logBytes += bytes;
+}
+
+    /** Returns false if a file of this size would fill the disk even after the other files are complete. */
+    public synchronized boolean canStoreFile(long fileBytes) {
+        return fileBytes < disk.freeBytes();
     }
 
     /** Reserves {@code fileBytes} if {@link #canReserve} allows it. */

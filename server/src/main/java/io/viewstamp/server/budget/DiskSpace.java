@@ -1,5 +1,6 @@
 package io.viewstamp.server.budget;
 
+import io.viewstamp.replication.ReceiveWindow;
 import java.io.File;
 import java.nio.file.Path;
 
@@ -12,6 +13,11 @@ public record DiskSpace(long totalBytes, long freeBytes) {
 
     /** The WAL keeps three times its live records, and as many spare segments, and a restart copies the records. */
     private static final int LOG_AMPLIFICATION = 8;
+
+    private static final int RESERVED_SEGMENT_COUNT = 4;
+
+    /** A small file system reserves fractions of segments. */
+    private static final int MIN_WAL_SEGMENT_COUNT = 32;
 
     /** Blocks. A file system that reports no size counts as unlimited. */
     public static DiskSpace measureDirectory(Path directory) {
@@ -33,8 +39,21 @@ public record DiskSpace(long totalBytes, long freeBytes) {
         return Math.min(MIN_FREE_BYTES, totalBytes / 4);
     }
 
-    /** Returns how much live log fits beside the next checkpoint, which has {@code checkpointBytes}. */
+    /** Returns how much live log fits beside the next checkpoints, which have {@code checkpointBytes}. */
     long getLogLimitBytes(long checkpointBytes) {
         return Math.max(MIN_FREE_BYTES, freeBytes - checkpointBytes) / LOG_AMPLIFICATION;
+    }
+
+    /** Keeps the last WAL segments that fit for deletions. Logs and checkpoints take {@code addedBytes} beyond this measurement. */
+    ReceiveWindow getReceiveWindow(long segmentBytes, long addedBytes) {
+        long segmentCount =
+                (freeBytes - addedBytes) / Math.clamp(getWalBytes() / MIN_WAL_SEGMENT_COUNT, 1, segmentBytes);
+        if (segmentCount >= 2 * RESERVED_SEGMENT_COUNT) {
+            return ReceiveWindow.OPEN;
+        } else if (segmentCount >= RESERVED_SEGMENT_COUNT) {
+            return ReceiveWindow.RESTRICTED;
+        }
+        // The WAL prepares a spare segment ahead of its writes.
+return segmentCount > 1 ? ReceiveWindow.CRITICAL : ReceiveWindow.CLOSED;
     }
 }

@@ -1,52 +1,57 @@
 package io.viewstamp.server.budget;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.ResourceUsage;
+import io.viewstamp.replication.ReceiveWindow;
+import io.viewstamp.statemachine.HistoryLimits;
+import io.viewstamp.statemachine.MemoryReserver.Demand;
+import io.viewstamp.statemachine.MemoryReserver.Reservation;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums the usage of a node's replicas, derives the limits that follow from it, and keeps the reports of the other
- * members. It belongs to one run of the node. Thread-safe.
+ * Sums the usage of a node's replicas as they report it, grants reservations, and derives the node's receive window and
+ * the limits of histories and logs. No method visits an account whose log and history are small. It belongs to one run of
+ * the node. Thread-safe.
  */
 public final class MemoryLedger {
     public static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Smaller changes of an account may be reported late, and smaller logs and histories are never shortened for memory. */
+    public static final int GRANULARITY_BYTES = 8 * 1024;
 
     /** The resource for which writes wait: all accounted memory. */
     public static final String HEAP = "heap_bytes";
 
     private static final String MEMORY = "memory_bytes";
     private static final String DISK = "disk_bytes";
-    private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long PLACEMENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Placement leaves this fraction of the memory limit free, so that a repair does not end a node's writes. */
     private static final int PLACEMENT_MARGIN_DIVISOR = 20;
 
-    /** Beyond the disk's limit, the entries between two updates may take this fraction of the free space. */
-    private static final int RECEIVED_DISK_DIVISOR = 16;
+    /** Beyond what it needs, an allocation gets at most this fraction of the free memory. */
+    private static final int HEADROOM_DIVISOR = 4;
+
+    /** The old history of all groups takes at most this fraction of the budget for unpinned history. */
+    private static final int OLD_HISTORY_DIVISOR = 4;
 
     /** The heap of an empty replica, with its entries in the gossip and the catalog. */
     private static final int REPLICA_BYTES = 48 * 1024;
 
-    /** The primaries that are assumed to admit a write of the maximum cost at the same moment. */
-    private static final int MAX_CONCURRENT_LARGE_WRITE_COUNT = 4;
+    /** When the window has not been open for this long, transfers lose their logs, and the node gives up its primaries. */
+    private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Transfers lose their logs when the window has been closed for this long, as they would stall every group. */
-    private static final long MAX_PINNED_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** Primaries stop waiting for this node when its logs have kept the window closed for this long. */
-    private static final long MAX_LOG_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-    private record Reservation(long bytes, long expiryNanos) {}
+    private record Placement(long bytes, long expiryNanos) {}
 
     /**
      * What each replica must do to keep the node's logs within their share.
@@ -60,52 +65,223 @@ public final class MemoryLedger {
 
     private final String nodeName;
     private final NodeBudget budget;
+    private final long unpinnedHistoryBytes;
+    private final long segmentBytes;
     private final ResourceBudget peerQueues;
-    private final Map<Long, ReplicaAccount> accounts = new HashMap<>();
-    private final Map<Long, Reservation> reservations = new HashMap<>();
-    private final Map<Long, Long> copyBytesById = new HashMap<>();
     private final Map<String, MemberCapacity> members = new ConcurrentHashMap<>();
+    private final Map<Long, ReplicaAccount> accounts = new HashMap<>();
 
-    private volatile DiskSpace disk = DiskSpace.UNLIMITED;
-    private volatile long storageQueueBytes;
-    private volatile long unmeasuredBytes;
-    private volatile MemoryPlan plan;
-    private volatile LogLimits logLimits = LogLimits.UNLIMITED;
-    private volatile boolean cannotFreeLog;
-    private volatile boolean lacksDiskSpace;
-    private CapacityReport report;
+    /** The accounts whose log or history has at least {@link #GRANULARITY_BYTES}. */
+    private final Set<ReplicaAccount> largeAccounts = new LinkedHashSet<>();
+
+    private final Map<Long, Placement> placements = new HashMap<>();
+    private final Map<Long, Long> copyBytesById = new HashMap<>();
+    private final HistorySizes historySizes = new HistorySizes();
+    private final ReportBuilder reportBuilder = new ReportBuilder();
+    private final DiskReservations diskReservations = new DiskReservations();
+
+    /** Of the accounts, their reservations and the copies. */
+    private ReplicaUsage replicaUsage = ReplicaUsage.NONE;
+
+    /** Of connections, queues and placements, at the last {@link #update}. */
+    private ReplicaUsage otherUsage = ReplicaUsage.NONE;
+
+    private long correctionBytes;
+    private DiskSpace disk = DiskSpace.UNLIMITED;
+
+
+
+
+    private int lackingDiskSpaceCount;
     private long windowOpenNanos;
+    private volatile long storageQueueBytes;
+    private volatile MemoryPlan plan;
+    private volatile ReceiveWindow window = ReceiveWindow.OPEN;
+    private volatile LogLimits logLimits = LogLimits.UNLIMITED;
+    private volatile HistoryLimits historyLimits;
+    private volatile List<Long> excessGroupIds = List.of();
+    private volatile boolean cannotFreeLog;
 
-    /** The entries that the local backups have accepted since the last update. */
-    private final AtomicLong receivedBytes = new AtomicLong();
-
-    // The report at the last change of the version, and the bytes executed since.
-    private CapacityReport announcedReport;
-    private long executedBytes;
-    private long reportVersion;
-
-    public MemoryLedger(String nodeName, NodeBudget budget) {
+    /**
+     * Creates a ledger without accounts.
+     *
+     * @param unpinnedHistoryBytes for the history that no reader has pinned, which is also in checkpoints and transfers
+     * @param segmentBytes the size of a WAL segment
+     */
+    public MemoryLedger(String nodeName, NodeBudget budget, long unpinnedHistoryBytes, long segmentBytes) {
         this.nodeName = nodeName;
         this.budget = budget;
+        this.unpinnedHistoryBytes = unpinnedHistoryBytes;
+        this.segmentBytes = segmentBytes;
         peerQueues = new ResourceBudget(
                 "peer_queue_bytes", nodeName, Math.ceilDiv(budget.getLimits().bufferBytes(), 4));
         plan = new MemoryPlan(budget.getLimits().heapBytes(), ReplicaUsage.NONE, Long.MAX_VALUE);
-        report = createReport();
-        announcedReport = report;
+        historyLimits = computeHistoryLimits();
+        publishReport();
     }
 
     public synchronized ReplicaAccount openAccount(long groupId) {
-        return accounts.computeIfAbsent(groupId, _ -> new ReplicaAccount());
+        closeAccount(groupId);
+        ReplicaAccount account = new ReplicaAccount(groupId);
+        accounts.put(groupId, account);
+        addStateBytes(REPLICA_BYTES);
+        return account;
     }
 
     public synchronized void closeAccount(long groupId) {
-        accounts.remove(groupId);
-        reservations.remove(groupId);
+        ReplicaAccount account = accounts.remove(groupId);
+        if (account != null) {
+            setUsage(account, ReplicaUsage.NONE);
+            setLacksDiskSpace(account, false);
+            account.isClosed = true;
+            placements.remove(groupId);
+            addStateBytes(-REPLICA_BYTES - account.reservedBytes);
+        }
+    }
+
+    public synchronized void setUsage(ReplicaAccount account, ReplicaUsage usage) {
+        if (account.isClosed) {
+            return;
+        }
+        replicaUsage = replicaUsage.add(usage.add(account.usage, -1), 1);
+        historySizes.countHistory(account.usage.historyBytes(), -1);
+        historySizes.countHistory(usage.historyBytes(), 1);
+        diskReservations.addLogBytes(Math.max(0, usage.logBytes() - account.usage.logBytes()));
+        account.usage = usage;
+        if (Math.max(usage.logBytes(), usage.historyBytes()) >= GRANULARITY_BYTES) {
+            largeAccounts.add(account);
+        } else {
+            largeAccounts.remove(account);
+        }
+        updatePlan();
+    }
+
+    /** Tells whether the next checkpoint of {@code account} exceeds the free disk space. */
+    public synchronized void setLacksDiskSpace(ReplicaAccount account, boolean lacksDiskSpace) {
+        if (!account.isClosed && account.lacksDiskSpace != lacksDiskSpace) {
+            account.lacksDiskSpace = lacksDiskSpace;
+            lackingDiskSpaceCount += lacksDiskSpace ? 1 : -1;
+        }
+    }
+
+    private void addStateBytes(long bytes) {
+        replicaUsage = replicaUsage.add(ReplicaUsage.ofState(bytes), 1);
+        updatePlan();
+    }
+
+    private void updatePlan() {
+        ReplicaUsage usage = replicaUsage.add(otherUsage, 1).add(ReplicaUsage.ofState(correctionBytes), 1);
+        plan = new MemoryPlan(
+                budget.getLimits().heapBytes(), usage, disk.getLogLimitBytes(replicaUsage.getSnapshotBytes()));
+        window = plan.getReceiveWindow()
+                .narrowTo(disk.getReceiveWindow(
+                        segmentBytes,
+                        diskReservations.getUnmeasuredBytes()));
+    }
+
+    /** Adds to the state of {@code account} as much of {@code demand} as the node has room for. */
+    public synchronized Reservation reserveState(ReplicaAccount account, Demand demand) {
+        long minAddedBytes = Math.max(0, demand.minBytes() - demand.currentBytes());
+        long freeBytes = Math.min(plan.getLimitBytes() - plan.getUsedBytes(), getFreeDiskBytes());
+        String shortage = "";
+        if (minAddedBytes > freeBytes) {
+            CapacityReport.Builder resource = describeScarcestResource();
+            shortage = ResourceBudget.describeRefusal(
+                    resource.getResource(), nodeName, resource.getUsedBytes(), resource.getLimitBytes());
+            freeBytes = plan.getFreeReserveBytes();
+            if (!demand.mayUseReserve() || minAddedBytes > freeBytes) {
+                return new Reservation(0, shortage);
+            }
+        }
+        long addedBytes = Math.clamp(
+                demand.preferredBytes() - demand.currentBytes(),
+                minAddedBytes,
+                minAddedBytes + (freeBytes - minAddedBytes) / HEADROOM_DIVISOR);
+        setUsage(account, account.usage.add(ReplicaUsage.ofState(addedBytes), 1));
+        return new Reservation(demand.currentBytes() + addedBytes, shortage);
+    }
+
+    /** Returns how much state and history a replica may load. Negative if the node holds more than it would load. */
+    public synchronized long getLoadableBytes() {
+        return plan.getLoadLimitBytes() - replicaUsage.getSnapshotBytes();
+    }
+
+    /** Returns true if a backup that has grown without a reservation must unload its state. */
+    public synchronized boolean exceedsUnloadLimit() {
+        return replicaUsage.getSnapshotBytes() > plan.getUnloadLimitBytes();
+    }
+
+    public HeapReservation createReservation(ReplicaAccount account) {
+        return new HeapReservation(this, account);
+    }
+
+    synchronized boolean tryGrowReservation(HeapReservation reservation, long totalBytes) {
+        long addedBytes = Math.max(0, totalBytes - reservation.bytes);
+        if (reservation.isReleased
+                || reservation.account.isClosed
+                || (totalBytes > GRANULARITY_BYTES && addedBytes > Math.max(0, getLoadableBytes()))) {
+            return false;
+        }
+        reservation.bytes += addedBytes;
+        reservation.account.reservedBytes += addedBytes;
+        addStateBytes(addedBytes);
+        return true;
+    }
+
+    synchronized void releaseReservation(HeapReservation reservation) {
+        if (!reservation.isReleased && !reservation.account.isClosed) {
+            reservation.account.reservedBytes -= reservation.bytes;
+            addStateBytes(-reservation.bytes);
+        }
+        reservation.isReleased = true;
+    }
+
+    /** Returns the heap that can be added before writes wait. */
+    public long getSpareBytes() {
+        return plan.getSpareBytes();
+    }
+
+    public ReceiveWindow getReceiveWindow() {
+        return window;
+    }
+
+    /** Returns true if the window has not been open for a while, because checkpoints lack disk space or are too slow. */
+    public boolean cannotFreeLog() {
+        return cannotFreeLog;
+    }
+
+    public LogLimits getLogLimits() {
+        return logLimits;
+    }
+
+    /** Returns the limits for one group on this node. */
+    public HistoryLimits getHistoryLimits() {
+        return historyLimits;
+    }
+
+    /** Returns the groups that may need a checkpoint or a compaction although they have no work. Usually empty. */
+    public List<Long> getExcessGroupIds() {
+        return excessGroupIds;
     }
 
     /** Returns the capacity of any node, including this one. */
     public MemberCapacity getMember(String node) {
-        return members.computeIfAbsent(node, _ -> new MemberCapacity(node.equals(nodeName)));
+        return members.computeIfAbsent(node, _ -> new MemberCapacity());
+    }
+
+    /** Sets the report from a heartbeat. Throws {@link IllegalArgumentException} if it is malformed. */
+    public void decodeMemberReport(String node, ByteString report) {
+        MemberCapacity member = getMember(node);
+        long previousBytes = member.getReport().getGroupHistoryBytes();
+        member.decodeReport(report);
+        if (member.getReport().getGroupHistoryBytes() < previousBytes) {
+            findExcessGroups();
+        }
+    }
+
+    public void setMemberReachable(String node, boolean isReachable) {
+        getMember(node).setReachable(isReachable);
+        findExcessGroups();
     }
 
     /** Returns the heap for messages that wait for a connection to another node. */
@@ -113,8 +289,13 @@ public final class MemoryLedger {
         return peerQueues;
     }
 
-    public void setDiskSpace(DiskSpace space) {
+    public DiskReservations getDiskReservations() {
+        return diskReservations;
+    }
+
+    public synchronized void setDiskSpace(DiskSpace space) {
         disk = space;
+        
     }
 
     /** Sets the size of the writes that wait for the WAL. */
@@ -122,322 +303,172 @@ public final class MemoryLedger {
         storageQueueBytes = bytes;
     }
 
-    public LogLimits getLogLimits() {
-        return logLimits;
-    }
-
-    /** Returns true if little memory or log space is left, so that the window is small or closed. */
-    public boolean isThrottling() {
-        return plan.getPressureLevel() != MemoryPressure.Level.NORMAL;
-    }
-
-    /** Returns true if a shortage on any node may require checkpoints or compactions of groups without work. */
-    public boolean isAnyMemberShort(long minHistoryBytes) {
-        if (isThrottling() || !logLimits.equals(LogLimits.UNLIMITED)) {
-            return true;
-        }
-        for (MemberCapacity member : members.values()) {
-            CapacityReport capacity = member.getReport();
-            if (capacity.getGroupHistoryBytes() < minHistoryBytes
-                    || capacity.getPressure().getRefusesEntries()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns true unless the entries since the last update, and {@code addedBytes} of heap, may exhaust the node. */
-    public boolean canReceiveEntries(long addedBytes) {
-        return receivedBytes.get() < plan.getReceivableBytes(addedBytes + unmeasuredBytes);
-    }
-
-    /** Returns true if the disk is beyond its limit, or has no room for a checkpoint. */
-    public boolean isShortOfDiskSpace() {
-        return lacksDiskSpace || disk.getUsedBytes() > getDiskLimitBytes();
-    }
-
-    /** Returns true if an entry that a quorum needs fits into the heap and the free disk space, whatever the disk's limit. */
-    public boolean canReceiveEntryForQuorum(long entryBytes) {
-        return receivedBytes.get() + unmeasuredBytes < plan.getReceivableBytesForQuorum()
-                && entryBytes < disk.freeBytes() / RECEIVED_DISK_DIVISOR
-                && canStoreReceivedEntries();
-    }
-
-    /** Returns true if the logs are near their limit, and checkpoints lack disk space or are too slow. */
-    public boolean cannotFreeLog() {
-        return cannotFreeLog;
-    }
-
-    /** Returns true if a small message may exceed {@link #canReceiveEntries}. Without checkpoints, their sum has no other bound. */
-    public boolean canReceiveSmallMessage() {
-        return !cannotFreeLog || plan.getSpareBytes() > 0;
-    }
-
-    /** Returns true unless they may bring the state to the most that the node can load. */
-    public boolean canEnlargeState(long addedBytes) {
-        // A byte of state takes two on the disk.
-        long diskBytes = (getDiskLimitBytes() + disk.getWalBytes() / 2 - disk.getUsedBytes()) / 2;
-        return receivedBytes.get() + addedBytes < Math.min(diskBytes, plan.getFreeCatchUpBytes() - unmeasuredBytes);
-    }
-
-    /** Returns true if the entries since the last update fit into the memory as state, and take little of the free disk space. */
-    public boolean canStoreReceivedEntries() {
-        return receivedBytes.get()
-                < Math.min(disk.freeBytes() / RECEIVED_DISK_DIVISOR, plan.getFreeCatchUpBytes() - unmeasuredBytes);
-    }
-
-    /** Returns false if a member that is behind must not add history, as it may never reach the next compaction. The last message that it lacks may add a little more, since a view change may need it. */
-    public boolean canEnlargeHistory(boolean isLastMessage) {
-        MemoryPlan current = plan;
-        long marginBytes = isLastMessage ? current.getExhaustionMarginBytes() : 0;
-        return receivedBytes.get()
-                < marginBytes + current.getFreeCatchUpBytes() - current.usage().historyBytes();
-    }
-
-    /** Returns true if replicas may be refusing entries only because checkpoints are not decoded yet. */
-    public boolean isWaitingForLoads() {
-        return unmeasuredBytes > 0 && unmeasuredBytes >= plan.getSpareBytes() / 2;
-    }
-
-    /** Returns false if a checkpoint of this size would fill the disk, and so stop the WAL of all groups. */
-    public boolean canStoreFile(long fileBytes) {
-        return fileBytes < disk.freeBytes();
-    }
-
-    public void onEntriesReceived(long bytes) {
-        receivedBytes.addAndGet(bytes);
-    }
-
-    /** Returns true while the node's own work in progress will free memory, with no further entry. */
-    public boolean isFreeingMemory() {
-        MemoryPlan current = plan;
-        return current.usage().transientBytes() > current.heapBytes() / 100;
-    }
-
     /** Returns the refusal of a further stream, or null if there is memory for it. */
     public @Nullable String findStreamShortage(boolean isResumed) {
         MemoryPlan current = plan;
-        return (isResumed ? current.getFreeResumptionBytes() : current.getFreeClientBytes()) > 0
+        return current.getFreeClientBytes(isResumed) > 0
                 ? null
                 : ResourceBudget.describeRefusal(MEMORY, nodeName, current.getUsedBytes(), current.getLimitBytes());
     }
 
-    public synchronized CapacityReport getReport() {
-        return report;
+    public CapacityReport getReport() {
+        return getMember(nodeName).getReport();
     }
 
     /** Changes when the other members need the report before the next periodic heartbeat. */
     public synchronized long getReportVersion() {
-        return reportVersion;
+        return reportBuilder.getVersion();
+    }
+
+    public long getUsedBytes() {
+        return plan.getUsedBytes();
     }
 
     /** Returns the size of the largest replica that placement may add. */
     public synchronized long getFreeReplicaBytes() {
         long memoryBytes = plan.getLimitBytes() - plan.getLimitBytes() / PLACEMENT_MARGIN_DIVISOR - plan.getUsedBytes();
-        // A replica takes its size on the disk, and as much again is kept free.
-        long diskBytes = (getDiskLimitBytes() - disk.getUsedBytes()) / 2;
-        return Math.max(0, Math.min(memoryBytes, diskBytes));
+        return Math.max(0, Math.min(memoryBytes, getFreeDiskBytes()));
     }
 
     /** Reserves {@code bytes} for a new replica, unless it would not fit. A repeated call renews the reservation. */
     public synchronized boolean tryReserveReplica(long groupId, long bytes, long nowNanos) {
-        return tryReserve(groupId, bytes, getFreeReplicaBytes(), nowNanos);
+        Placement previous = placements.get(groupId);
+        long reservedBytes = previous == null ? 0 : previous.bytes();
+        if (bytes - Math.max(reservedBytes, getHeldBytes(groupId)) > getFreeReplicaBytes()) {
+            return false;
+        }
+        placements.put(groupId, new Placement(Math.max(bytes, reservedBytes), nowNanos + PLACEMENT_NANOS));
+        measureOtherUsage();
+        return true;
     }
 
-    /** The same for a checkpoint that replaces a replica's state, which may use the reserve but must leave {@code keptBytes} free. */
-    public synchronized boolean tryReserveCheckpoint(long groupId, long bytes, long keptBytes, long nowNanos) {
+    private long getHeldBytes(long groupId) {
         ReplicaAccount account = accounts.get(groupId);
-        long otherBytes = Math.max(0, unmeasuredBytes - (account == null ? 0 : account.unmeasuredBytes));
-        long freeBytes = plan.getFreeCatchUpBytes() - plan.usage().historyBytes();
-        return tryReserve(groupId, bytes, freeBytes - keptBytes - otherBytes, nowNanos);
-    }
-
-    public synchronized void releaseReservation(long groupId) {
-        reservations.remove(groupId);
-    }
-
-    /** Returns true if a second copy of a state fits, for as long as it takes to replace the first. */
-    public boolean canDuplicate(long bytes) {
-        MemoryPlan current = plan;
-        return bytes <= current.getSpareBytes() / 2;
+        return account == null ? 0 : account.usage.getSnapshotBytes() + account.reservedBytes;
     }
 
     /**
-     * Reserves memory for a private copy of the state of {@code groupId}, at least {@code minBytes}, until {@link #releaseCopy}. Returns the refusal,
-     * or null.
+     * Reserves memory for a private copy of the state of {@code groupId} without its history, at least {@code minBytes},
+     * until {@link #releaseCopy}. Returns the refusal, or null.
      */
-    public synchronized @Nullable String reserveCopy(long copyId, long groupId, long minBytes, long nowNanos) {
-        update(nowNanos);
+    public synchronized @Nullable String reserveCopy(long copyId, long groupId, long minBytes) {
         ReplicaAccount account = accounts.get(groupId);
-        long bytes = Math.max(minBytes, account == null ? 0 : account.usage.getSnapshotBytes());
+        long bytes = Math.max(minBytes, account == null ? 0 : account.usage.stateBytes());
         if (bytes > Math.min(plan.getLimitBytes() - plan.getUsedBytes(), plan.getSpareBytes())) {
             return ResourceBudget.describeRefusal(MEMORY, nodeName, plan.getUsedBytes(), plan.getLimitBytes())
                     + ", required=" + bytes;
         }
+        releaseCopy(copyId);
         copyBytesById.put(copyId, bytes);
-        update(nowNanos);
+        addStateBytes(bytes);
         return null;
     }
 
     public synchronized void shrinkCopy(long copyId, long freedBytes) {
-        copyBytesById.computeIfPresent(copyId, (_, bytes) -> Math.max(0, bytes - freedBytes));
+        long bytes = Math.min(freedBytes, copyBytesById.getOrDefault(copyId, 0L));
+        copyBytesById.computeIfPresent(copyId, (_, reservedBytes) -> reservedBytes - bytes);
+        addStateBytes(-bytes);
     }
 
     public synchronized void releaseCopy(long copyId) {
+        shrinkCopy(copyId, Long.MAX_VALUE);
         copyBytesById.remove(copyId);
-    }
-
-    private boolean tryReserve(long groupId, long bytes, long freeBytes, long nowNanos) {
-        ReplicaAccount account = accounts.get(groupId);
-        Reservation previous = reservations.get(groupId);
-        long reservedBytes = previous == null ? 0 : previous.bytes();
-        long addedBytes = bytes - Math.max(reservedBytes, account == null ? 0 : account.usage.getSnapshotBytes());
-        if (addedBytes > Math.max(0, freeBytes)) {
-            return false;
-        }
-        reservations.put(groupId, new Reservation(Math.max(bytes, reservedBytes), nowNanos + RESERVATION_NANOS));
-        if (addedBytes > 0) {
-            update(nowNanos);
-        }
-        return true;
     }
 
     /** Called at {@link #UPDATE_INTERVAL_NANOS}. */
     public synchronized void update(long nowNanos) {
-        reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
-        long largestSnapshotBytes = accounts.values().stream()
-                .mapToLong(account -> account.usage.getSnapshotBytes())
-                .max()
-                .orElse(0);
-        ReplicaUsage usage = sumUsage();
-        long correctionBytes = budget.updateCorrection(usage.getTotalBytes(), nowNanos);
-        plan = new MemoryPlan(
-                budget.getLimits().heapBytes(),
-                usage.add(new ReplicaUsage(correctionBytes, 0, 0, 0)),
-                disk.getLogLimitBytes(largestSnapshotBytes));
-        unmeasuredBytes = accounts.values().stream()
-                .mapToLong(account -> account.unmeasuredBytes)
-                .sum();
-        receivedBytes.set(0);
-        if (report.getWindowBytes() > 0) {
+        placements.values().removeIf(placement -> nowNanos - placement.expiryNanos() >= 0);
+        correctionBytes = budget.updateCorrection(plan.usage().getTotalBytes() - correctionBytes, nowNanos);
+        measureOtherUsage();
+        if (window == ReceiveWindow.OPEN || windowOpenNanos == 0) {
             windowOpenNanos = nowNanos;
         }
-        lacksDiskSpace = accounts.values().stream().anyMatch(account -> account.lacksDiskSpace);
-        boolean isLogStalled =
-                plan.exceedsLogLimit() && (cannotFreeLog || nowNanos - windowOpenNanos >= MAX_LOG_STALL_NANOS);
-        cannotFreeLog = isThrottling() && (lacksDiskSpace || isLogStalled);
-        logLimits = computeLogLimits(nowNanos - windowOpenNanos >= MAX_PINNED_STALL_NANOS);
-        report = createReport();
-        getMember(nodeName).setReport(report);
+        cannotFreeLog = nowNanos - windowOpenNanos >= MAX_STALL_NANOS;
+        logLimits = computeLogLimits();
+        historyLimits = computeHistoryLimits();
+        publishReport();
+        findExcessGroups();
         budget.applyPlan(plan);
         ChunkPool.limitBytes(plan.getPoolLimitBytes());
-        for (ReplicaAccount account : accounts.values()) {
-            executedBytes += account.executedBytes.getAndSet(0);
-        }
-        if (executedBytes > announcedReport.getWindowBytes() / 4
-                || isThrottling()
-                || report.getPressure().getLevel()
-                        != announcedReport.getPressure().getLevel()
-                || differsTwofold(getFreeBytes(report), getFreeBytes(announcedReport))
-                || differsTwofold(report.getWindowBytes(), announcedReport.getWindowBytes())
-                || differsTwofold(report.getGroupHistoryBytes(), announcedReport.getGroupHistoryBytes())) {
-            announcedReport = report;
-            executedBytes = 0;
-            reportVersion++;
-        }
     }
 
-    private static long getFreeBytes(CapacityReport capacity) {
-        return Math.max(0, capacity.getLimitBytes() - capacity.getUsedBytes());
-    }
-
-    private static boolean differsTwofold(long first, long second) {
-        return Math.max(first, second) > 2 * Math.min(first, second);
-    }
-
-    private ReplicaUsage sumUsage() {
-        long otherBytes = budget.getConnections().getUsed() * NodeBudget.CONNECTION_BYTES
-                + (long) accounts.size() * REPLICA_BYTES;
-        for (Map.Entry<Long, Reservation> entry : reservations.entrySet()) {
-            ReplicaAccount account = accounts.get(entry.getKey());
-            otherBytes +=
-                    Math.max(0, entry.getValue().bytes() - (account == null ? 0 : account.usage.getSnapshotBytes()));
+    private void measureOtherUsage() {
+        long stateBytes = budget.getConnections().getUsed() * NodeBudget.CONNECTION_BYTES;
+        for (Map.Entry<Long, Placement> entry : placements.entrySet()) {
+            stateBytes += Math.max(0, entry.getValue().bytes() - getHeldBytes(entry.getKey()));
         }
-        for (long copyBytes : copyBytesById.values()) {
-            otherBytes += copyBytes;
-        }
-        ReplicaUsage sum = new ReplicaUsage(
-                otherBytes, 0, 0, storageQueueBytes + peerQueues.getUsed() + budget.getBorrowedBufferBytes());
-        for (ReplicaAccount account : accounts.values()) {
-            sum = sum.add(account.usage);
-        }
-        return sum;
+        otherUsage = new ReplicaUsage(
+                stateBytes, 0, 0, 0, storageQueueBytes + peerQueues.getUsed() + budget.getBorrowedBufferBytes());
+        updatePlan();
     }
 
     /** Checkpoints begin at half the limit, since the logs grow while they are written, and with the largest logs. */
-    private LogLimits computeLogLimits(boolean isStalled) {
+    private LogLimits computeLogLimits() {
         long startBytes = plan.getLogLimitBytes() / 2;
-        if (plan.usage().logBytes() <= startBytes) {
+        if (replicaUsage.logBytes() <= startBytes && window == ReceiveWindow.OPEN) {
             return LogLimits.UNLIMITED;
         }
-        long largestBytes = 0;
-        for (ReplicaAccount account : accounts.values()) {
-            largestBytes = Math.max(largestBytes, account.usage.logBytes());
-        }
+        long largestBytes = largeAccounts.stream()
+                .mapToLong(account -> account.usage.logBytes())
+                .max()
+                .orElse(0);
+        int accountCount = Math.max(1, largeAccounts.size());
         // The mean keeps one log that cannot be freed from exempting all others.
-        long thresholdBytes = Math.min(largestBytes / 2, plan.usage().logBytes() / accounts.size());
+        long thresholdBytes = Math.min(largestBytes / 2, replicaUsage.logBytes() / accountCount);
+        return new LogLimits(
+                Math.max(GRANULARITY_BYTES, thresholdBytes), cannotFreeLog ? 0 : 1 + startBytes / 2 / accountCount);
+    }
 
-        return new LogLimits(Math.max(1, thresholdBytes), isStalled ? 0 : 1 + startBytes / 2 / accounts.size());
+    private HistoryLimits computeHistoryLimits() {
+        long unpinnedBytes = Math.min(unpinnedHistoryBytes, plan.getHistoryLimitBytes());
+        return new HistoryLimits(
+                unpinnedBytes / OLD_HISTORY_DIVISOR / Math.max(1, accounts.size()),
+                historySizes.computeLimitBytes(unpinnedBytes),
+                Math.max(GRANULARITY_BYTES, historySizes.computeLimitBytes(plan.getHistoryLimitBytes())));
+    }
+
+    private synchronized void findExcessGroups() {
+        long historyLimitBytes = members.values().stream()
+                .mapToLong(member -> member.getReport().getGroupHistoryBytes())
+                .reduce(Long.MAX_VALUE, Math::min);
+        long checkpointBytes = logLimits.checkpointBytes();
+        excessGroupIds = logLimits.equals(LogLimits.UNLIMITED) && historySizes.getMaxBytes() <= historyLimitBytes
+                ? List.of()
+                : largeAccounts.stream()
+                        .filter(account -> account.usage.logBytes() >= checkpointBytes
+                                || account.usage.historyBytes() > historyLimitBytes)
+                        .map(account -> account.groupId)
+                        .toList();
     }
 
     private long getDiskLimitBytes() {
-        return disk.getLimitBytes(plan.usage().getSnapshotBytes() + plan.usage().logBytes());
+        return disk.getLimitBytes(replicaUsage.getSnapshotBytes() + replicaUsage.logBytes());
     }
 
-    private CapacityReport createReport() {
-        CapacityReport.Builder capacity = CapacityReport.newBuilder();
-        if (getDiskLimitBytes() - disk.getUsedBytes() < plan.getLimitBytes() - plan.getUsedBytes()) {
-            capacity.setResource(DISK).setUsedBytes(disk.getUsedBytes()).setLimitBytes(getDiskLimitBytes());
-        } else {
-            capacity.setResource(MEMORY).setUsedBytes(plan.getUsedBytes()).setLimitBytes(plan.getLimitBytes());
-        }
-        long freeBytes = capacity.getLimitBytes() - capacity.getUsedBytes();
-        // Only memory limits the reserve: a full disk stops the node's acknowledgements, but not its process.
-        long reserveBytes = plan.getFreeStateBytes() - freeBytes;
-        Set<String> primaries = new HashSet<>();
-        accounts.values().forEach(account -> primaries.add(account.primary));
-        primaries.remove("");
-        long windowBytes = plan.getWindowBytes(freeBytes);
-        if (unmeasuredBytes > Math.max(0, plan.getLimitBytes() - plan.getUsedBytes())) {
-            windowBytes = Math.min(windowBytes, plan.getLoadingWindowBytes());
-        }
-        int writerCount = Math.clamp(primaries.size(), 1, MAX_CONCURRENT_LARGE_WRITE_COUNT);
-        return capacity.setReserveBytes(reserveBytes)
-                .setPressure(MemoryPressure.newBuilder()
-                        .setLevel(plan.getPressureLevel())
-                        .setCannotFreeLog(cannotFreeLog)
-                        .setLacksDiskSpace(lacksDiskSpace)
-                        .setIsOvercommitted(plan.isOvercommitted())
-                        .setAvailableWriteBytes(plan.getSpareBytes() / writerCount)
-                        .setMaxWriteBytes(plan.getSettledSpareBytes() / writerCount)
-                        .setRefusesEntries(accounts.values().stream().anyMatch(account -> account.refusesEntries)))
-                .setWindowBytes(windowBytes / Math.max(1, primaries.size()))
-                .setGroupHistoryBytes(computeGroupHistoryBytes())
-                .build();
+    /** A byte of state takes one on the disk, and as much again is kept free. */
+    private long getFreeDiskBytes() {
+        return Math.floorDiv(getDiskLimitBytes() - disk.getUsedBytes(), 2);
     }
 
-    /** Returns the highest limit per group that keeps the sum within the node's limit. Small histories stay whole. */
-    private long computeGroupHistoryBytes() {
-        long[] sizes = accounts.values().stream()
-                .mapToLong(account -> account.usage.historyBytes())
-                .sorted()
-                .toArray();
-        long remainingBytes = plan.getHistoryLimitBytes();
-        int index = 0;
-        for (; index < sizes.length - 1 && sizes[index] <= remainingBytes / (sizes.length - index); index++) {
-            remainingBytes -= sizes[index];
-        }
-        return remainingBytes / Math.max(1, sizes.length - index);
+    private CapacityReport.Builder describeScarcestResource() {
+        return getFreeDiskBytes() < plan.getLimitBytes() - plan.getUsedBytes()
+                ? CapacityReport.newBuilder()
+                        .setResource(DISK)
+                        .setUsedBytes(disk.getUsedBytes())
+                        .setLimitBytes(getDiskLimitBytes())
+                : CapacityReport.newBuilder()
+                        .setResource(MEMORY)
+                        .setUsedBytes(plan.getUsedBytes())
+                        .setLimitBytes(plan.getLimitBytes());
+    }
+
+    private void publishReport() {
+        CapacityReport.Builder report = describeScarcestResource().setGroupHistoryBytes(historyLimits.pinnedBytes());
+        report.getPressureBuilder()
+                .setCannotFreeLog(cannotFreeLog)
+                .setLacksDiskSpace(
+                        lackingDiskSpaceCount > 0 || disk.getReceiveWindow(segmentBytes, 0) != ReceiveWindow.OPEN);
+        getMember(nodeName).setReport(reportBuilder.buildReport(report, plan, window));
     }
 
     public synchronized List<ResourceUsage> describeResources() {

@@ -1,8 +1,10 @@
 package io.viewstamp.server.budget;
 
+import io.viewstamp.replication.ReceiveWindow;
+
 /**
  * Divides a node's heap, given the {@code usage} of all its replicas. State has priority, and history and logs share
- * what it leaves. See journal/decisions/budgets.md.
+ * what it leaves. See journal/decisions/memory-allocations.md.
  *
  * @param diskLogBytes the most log, and the most history, that the disk has room for
  */
@@ -19,35 +21,20 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     /** The history and the logs of a full node. */
     private static final int FULL_RECLAIMABLE_PERCENT = 7;
 
-    /** Stays between a state beyond its limit and the throttling threshold, so that such a node still serves. */
-    private static final int MIN_HEADROOM_PERCENT = 8;
-
-    // The bounds of the target of the spare memory.
-    private static final int MIN_SPARE_PERCENT = 3;
+    /** The most spare memory, which also stays above a state beyond its limit, so that such a node still serves. */
     private static final int MAX_SPARE_PERCENT = 8;
 
-    /** The node is exhausted when the total is this far above the throttling threshold. */
-    private static final int EXHAUSTION_PERCENT = 3;
+    /** The distance between two receive windows, and the least spare memory. */
+    private static final int WINDOW_STEP_PERCENT = 3;
 
-    /** Sessions, elections and watches may add this much to the limit of the state. */
-    private static final int RESERVE_PERCENT = 5;
+    /** Sessions, elections and locks may enlarge the state up to this. */
+    private static final int RESERVE_LIMIT_PERCENT = 80;
 
-    /** The limit of a large heap. Release 0.2.0 has filled small ones as far. */
-    private static final int MAX_STORED_STATE_PERCENT = 75;
-
-    /** A member catches up until its state and history are this far beyond what any primary admits. */
-    private static final int CATCH_UP_PERCENT = 2;
+    /** Separates the limits for new streams, for the reserve, for loading a state, and for keeping it. */
+    private static final int MARGIN_PERCENT = 2;
 
     /** A restart holds the log twice, as it is read and as it is packed. */
     private static final int MAX_LOG_PERCENT = 35;
-
-    private static final int MIN_RECLAIMABLE_PERCENT = 2;
-
-    /** A written byte is in the log, the WAL's queue, a rewrite, the state, the history, and an open snapshot. */
-    static final int COPY_COUNT = 6;
-
-    /** Covers the allowances for deletions, and the writes that pass before a node is known to be overcommitted. */
-    private static final long OVERCOMMITMENT_MARGIN_BYTES = 2L << 20;
 
     private long getPercent(int percent) {
         return heapBytes * percent / 100;
@@ -64,15 +51,19 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
      * Returns how far below the throttling threshold compactions and checkpoints keep the total. Like the slack, it is a
      * larger part of a small heap, of which a single write takes more.
      */
-    private long getTargetSpareBytes() {
+    long getTargetSpareBytes() {
         return Math.min(
                 getPercent(MAX_SPARE_PERCENT),
-                getPercent(MIN_SPARE_PERCENT) + getSlackBytes() - getPercent(MIN_SLACK_PERCENT));
+                getPercent(WINDOW_STEP_PERCENT) + getSlackBytes() - getPercent(MIN_SLACK_PERCENT));
     }
 
     /** Returns the total at which writes wait, because they outpace the checkpoints, the compactions or the disk. */
     long getThrottleBytes() {
-        return Math.max(heapBytes - getSlackBytes(), usage.stateBytes() + getPercent(MIN_HEADROOM_PERCENT));
+        return Math.max(heapBytes - getSlackBytes(), usage.stateBytes() + getPercent(MAX_SPARE_PERCENT));
+    }
+
+    long getSpareBytes() {
+        return Math.max(0, getThrottleBytes() - usage.getTotalBytes());
     }
 
     /** Excludes what the node frees by itself, which delays writes but must not cause their refusal. */
@@ -84,33 +75,28 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         return heapBytes - getSlackBytes() - getTargetSpareBytes() - getPercent(FULL_RECLAIMABLE_PERCENT);
     }
 
-    /** Returns by how much sessions and elections may enlarge the state. */
-    long getFreeStateBytes() {
-        return getPercent(MAX_STORED_STATE_PERCENT + RESERVE_PERCENT) - usage.stateBytes();
+    /** Returns by how much sessions, elections and locks may enlarge the state. */
+    long getFreeReserveBytes() {
+        return getPercent(RESERVE_LIMIT_PERCENT) - usage.stateBytes();
     }
 
-    /** Returns the same for connections and watches, which leave half the reserve to sessions and elections. */
-    long getFreeClientBytes() {
-        return getFreeStateBytes() - getPercent(RESERVE_PERCENT) / 2;
+    /** Returns the same for connections and streams. A stream that a client reopens has a higher limit. */
+    long getFreeClientBytes(boolean isResumed) {
+        return getFreeReserveBytes() + (isResumed ? getPercent(MARGIN_PERCENT) / 2 : -getPercent(MARGIN_PERCENT));
     }
 
-    /** Returns the same for the streams that clients reopen, which leave half of the margin for catching up. */
-    long getFreeResumptionBytes() {
-        return getFreeStateBytes() + getPercent(CATCH_UP_PERCENT) / 2;
+    /** Returns the limit on the states and histories of all replicas at which a further one is not loaded. */
+    long getLoadLimitBytes() {
+        return Math.max(getPercent(RESERVE_LIMIT_PERCENT + MARGIN_PERCENT), heapBytes - getSlackBytes());
     }
 
-    /** Returns the same for the entries that a member has missed. */
-    long getFreeCatchUpBytes() {
-        return getPercent(MAX_STORED_STATE_PERCENT + RESERVE_PERCENT + CATCH_UP_PERCENT) - usage.stateBytes();
-    }
-
-    long getExhaustionMarginBytes() {
-        return getPercent(EXHAUSTION_PERCENT);
+    /** Returns the higher limit at which a backup that grows unloads its state. */
+    long getUnloadLimitBytes() {
+        return getLoadLimitBytes() + getPercent(MARGIN_PERCENT);
     }
 
     private long getReclaimableLimitBytes() {
-        return Math.max(
-                getThrottleBytes() - getTargetSpareBytes() - usage.stateBytes(), getPercent(MIN_RECLAIMABLE_PERCENT));
+        return Math.max(getThrottleBytes() - getTargetSpareBytes() - usage.stateBytes(), getPercent(MARGIN_PERCENT));
     }
 
     long getHistoryLimitBytes() {
@@ -120,11 +106,6 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     /** Returns the size that checkpoints keep the logs within. */
     long getLogLimitBytes() {
         return Math.min(getMaxLogBytes(), getReclaimableLimitBytes() - getHistoryLimitBytes());
-    }
-
-    /** Counts the snapshots and queues too, which also wait for the disk. */
-    boolean exceedsLogLimit() {
-        return usage.logBytes() + usage.transientBytes() >= getLogLimitBytes();
     }
 
     /** Returns the size of the logs at which writes wait even if the heap has room. */
@@ -137,64 +118,16 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         return Math.max(0, getReclaimableLimitBytes() + usage.stateBytes() - usage.getTotalBytes()) / 2;
     }
 
-    long getSpareBytes() {
-        return Math.max(0, getThrottleBytes() - usage.getTotalBytes());
-    }
-
-    /** Returns a lower bound of {@link #getSpareBytes} once no checkpoint or compaction is due. */
-    long getSettledSpareBytes() {
-        return Math.max(getSpareBytes(), (getThrottleBytes() - usage.stateBytes()) / 3);
-    }
-
-    private long getFreeLogBytes() {
-        return Math.max(0, getMaxLogBytes() - usage.logBytes());
-    }
-
-    MemoryPressure.Level getPressureLevel() {
-        if (getReceivableBytes(0) <= 0) {
-            return MemoryPressure.Level.EXHAUSTED;
+    /** History alone only restricts the window, because the compaction that frees it is an entry too. */
+    ReceiveWindow getReceiveWindow() {
+        long heapExcessBytes =
+                Math.min(usage.getTotalBytes() - getThrottleBytes(), usage.logBytes() + usage.transientBytes());
+        long excessBytes = Math.max(heapExcessBytes, usage.logBytes() - getMaxLogBytes());
+        if (excessBytes < 0) {
+            return ReceiveWindow.OPEN;
+        } else if (excessBytes < getPercent(WINDOW_STEP_PERCENT)) {
+            return ReceiveWindow.RESTRICTED;
         }
-        return getSpareBytes() < getTargetSpareBytes() / 2 || getFreeLogBytes() < getMaxLogBytes() / 4
-                ? MemoryPressure.Level.THROTTLING
-                : MemoryPressure.Level.NORMAL;
-    }
-
-    /** Returns true once the writes that pass a closed window have used their margin beyond the exhaustion. */
-    boolean isOvercommitted() {
-        return getFreeOvercommitmentBytes(0) <= 0;
-    }
-
-    /** Returns the size of the entries that would bring this node as far as a primary takes a member that its quorum needs. */
-    long getReceivableBytesForQuorum() {
-        return getFreeOvercommitmentBytes(OVERCOMMITMENT_MARGIN_BYTES);
-    }
-
-    private long getFreeOvercommitmentBytes(long marginBytes) {
-        long freeBytes = marginBytes + getThrottleBytes() + getPercent(2 * EXHAUSTION_PERCENT) - usage.getTotalBytes();
-        return Math.min(
-                Math.ceilDiv(freeBytes, COPY_COUNT),
-                marginBytes + getPercent(MAX_LOG_PERCENT + 2 * EXHAUSTION_PERCENT) - usage.logBytes());
-    }
-
-    /** Returns the window while checkpoints that are not decoded yet may take all the free memory. */
-    long getLoadingWindowBytes() {
-        return getPercent(1) / 4;
-    }
-
-    /** Returns the size of the entries that would exhaust the node, if it had {@code addedBytes} more in its heap. */
-    long getReceivableBytes(long addedBytes) {
-        return Math.min(
-                (getThrottleBytes() + getPercent(EXHAUSTION_PERCENT) - usage.getTotalBytes() - addedBytes) / COPY_COUNT,
-                getMaxLogBytes() + getMaxLogBytes() / 8 - usage.logBytes());
-    }
-
-    /**
-     * Returns what all primaries together may append between two updates; a second window is used before the first is
-     * measured. It shrinks with {@code freeBytes}, so that writes in flight exceed the limit by little, but stays open
-     * for those that add no state.
-     */
-    long getWindowBytes(long freeBytes) {
-        long writableBytes = Math.min(getSpareBytes() / COPY_COUNT, getFreeLogBytes());
-        return Math.min(writableBytes, Math.max(freeBytes, getPercent(RESERVE_PERCENT)) / 2) / 2;
+        return excessBytes < getPercent(2 * WINDOW_STEP_PERCENT) ? ReceiveWindow.CRITICAL : ReceiveWindow.CLOSED;
     }
 }

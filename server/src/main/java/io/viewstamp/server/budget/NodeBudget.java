@@ -19,7 +19,6 @@ public final class NodeBudget {
     private final Supplier<DiskSpace> diskProbe;
     private final LongSupplier poolProbe;
     private final HeapCorrection correction;
-    private volatile long historyLimitBytes;
 
     /** Creates budgets without a limit of the disk. */
     public NodeBudget(String nodeName, ResourceLimits limits) {
@@ -47,7 +46,7 @@ public final class NodeBudget {
         this.diskProbe = diskProbe;
         MemoryPlan emptyPlan = new MemoryPlan(limits.heapBytes(), ReplicaUsage.NONE, Long.MAX_VALUE);
         correction = new HeapCorrection(heapProbe, emptyPlan.getThrottleBytes());
-        historyLimitBytes = emptyPlan.getHistoryLimitBytes();
+
         this.limits = limits;
         buffers = new ResourceBudget("buffer_bytes", nodeName, limits.bufferBytes());
         sendBuffers = new ResourceBudget("send_buffer_bytes", nodeName, limits.sendBufferBytes());
@@ -73,11 +72,6 @@ public final class NodeBudget {
     /** Returns the admission to {@link #getConnections}. */
     public ConnectionBudget getConnectionsByHost() {
         return connectionsByHost;
-    }
-
-    /** Returns the heap that the history of all groups may use at present. */
-    public long getHistoryLimitBytes() {
-        return historyLimitBytes;
     }
 
     /** Blocks. */
@@ -106,9 +100,9 @@ public final class NodeBudget {
 
     /** A full node keeps an eighth of its connections, because clients must connect to delete keys. */
     void applyPlan(MemoryPlan plan) {
-        historyLimitBytes = plan.getHistoryLimitBytes();
+
         buffers.setLimit(Math.clamp(plan.getSpareBytes(), Math.ceilDiv(limits.bufferBytes(), 2), limits.bufferBytes()));
-        long addedConnectionCount = plan.getFreeClientBytes() / CONNECTION_BYTES;
+        long addedConnectionCount = plan.getFreeClientBytes(false) / CONNECTION_BYTES;
         connections.setLimit(Math.clamp(
                 connections.getUsed() + addedConnectionCount,
                 Math.ceilDiv(limits.connectionCount(), 8),

@@ -1,30 +1,37 @@
 package io.viewstamp.server.budget;
 
 /**
- * The heap of one replica.
+ * The heap of one replica, or of all replicas of a node.
  *
- * @param stateBytes keys, sessions, elections, the client table and streams, which only clients can free
+ * @param stateBytes the allocation of the keys, sessions, elections and client table, and the streams
  * @param historyBytes freed by a compaction
+ * @param overlapBytes the part of the history that fits into the unused allocation, as deleted keys do
  * @param logBytes freed by a checkpoint
  * @param transientBytes freed by work in progress: queued entries, and what only an open snapshot retains
  */
-public record ReplicaUsage(long stateBytes, long historyBytes, long logBytes, long transientBytes) {
-    public static final ReplicaUsage NONE = new ReplicaUsage(0, 0, 0, 0);
+public record ReplicaUsage(long stateBytes, long historyBytes, long overlapBytes, long logBytes, long transientBytes) {
+    public static final ReplicaUsage NONE = ofState(0);
 
-    ReplicaUsage add(ReplicaUsage other) {
-        return new ReplicaUsage(
-                stateBytes + other.stateBytes,
-                historyBytes + other.historyBytes,
-                logBytes + other.logBytes,
-                transientBytes + other.transientBytes);
+    public static ReplicaUsage ofState(long stateBytes) {
+        return new ReplicaUsage(stateBytes, 0, 0, 0, 0);
     }
 
-    /** Returns the part that a checkpoint contains. */
+    /** Returns this usage plus {@code factor} times {@code other}. */
+    ReplicaUsage add(ReplicaUsage other, int factor) {
+        return new ReplicaUsage(
+                stateBytes + factor * other.stateBytes,
+                historyBytes + factor * other.historyBytes,
+                overlapBytes + factor * other.overlapBytes,
+                logBytes + factor * other.logBytes,
+                transientBytes + factor * other.transientBytes);
+    }
+
+    /** Returns the heap that loading a checkpoint takes. */
     public long getSnapshotBytes() {
-        return stateBytes + historyBytes;
+        return stateBytes + historyBytes - overlapBytes;
     }
 
     long getTotalBytes() {
-        return stateBytes + historyBytes + logBytes + transientBytes;
+        return getSnapshotBytes() + logBytes + transientBytes;
     }
 }

@@ -274,7 +274,7 @@ public final class ClusterController implements ControlPlane {
 
         @Override
         public void onCapacityReport(String node, ByteString report) {
-            dataPlane.getLedger().getMember(node).decodeReport(report);
+            dataPlane.getLedger().decodeMemberReport(node, report);
         }
 
         @Override

@@ -51,6 +51,7 @@ final class ReplicaAdapter implements ReplicaController {
                 report.primary(),
                 report.serving(),
                 report.caughtUpBackups(),
+                replica.capacity().unloadedBackups(),
                 replica.info().getStoredBytes(),
                 replica.copyBytes(),
                 report.status() == ReplicaStatus.RECOVERING
@@ -87,6 +88,11 @@ final class ReplicaAdapter implements ReplicaController {
     @Override
     public long getFreeBytes() {
         return dataPlane.getLedger().getFreeReplicaBytes();
+    }
+
+    @Override
+    public long getUsedBytes() {
+        return dataPlane.getLedger().getUsedBytes();
     }
 
     @Override

@@ -3,17 +3,16 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.server.admission.DeliveryWindow;
-import io.viewstamp.server.capacity.GroupBudget;
 import io.viewstamp.server.capacity.GroupCapacity;
 import io.viewstamp.server.replica.PeerLevels;
 import io.viewstamp.server.serving.OutageMeter;
 import io.viewstamp.server.serving.TickClock;
 import io.viewstamp.server.transport.Loop;
-import io.viewstamp.statemachine.CapacityResult;
-import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.HistoryLimits;
+import io.viewstamp.statemachine.MemoryReserver;
 import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.WritePriority;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +28,6 @@ final class GroupServiceContext implements ServiceContext {
     private final ServiceHost group;
     private final Loop loop;
     private final HostingContext context;
-    private final GroupBudget budget;
     private final GroupCapacity capacity;
     private final PeerLevels peerLevels;
     private final DeliveryWindow deliveryWindow;
@@ -41,7 +39,6 @@ final class GroupServiceContext implements ServiceContext {
             ServiceHost group,
             Loop loop,
             HostingContext context,
-            GroupBudget budget,
             GroupCapacity capacity,
             PeerLevels peerLevels,
             DeliveryWindow deliveryWindow,
@@ -51,7 +48,7 @@ final class GroupServiceContext implements ServiceContext {
         this.group = group;
         this.loop = loop;
         this.context = context;
-        this.budget = budget;
+
         this.capacity = capacity;
         this.peerLevels = peerLevels;
         this.deliveryWindow = deliveryWindow;
@@ -64,23 +61,17 @@ final class GroupServiceContext implements ServiceContext {
     }
 
     @Override
-    public CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
-        return capacity.checkCapacity(addedBytes, mayUseReserve);
+    public MemoryReserver getMemoryReserver() {
+        return capacity.reservations();
     }
 
     @Override
-    public CapacityResult checkExecutionCapacity(long costBytes) {
-        return capacity.checkExecutionCapacity(costBytes);
-    }
-
-    @Override
-    public boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
-        return capacity.tryChargeWrite(costBytes, isHighPriority);
-    }
-
-    @Override
-    public boolean tryChargeDeletion(DeletionStep step, long costBytes) {
-        return capacity.tryChargeDeletion(step, costBytes);
+    public boolean admitsWrite(WritePriority priority, long costBytes) {
+        return capacity.gate()
+                .admitsWrite(
+                        group.getReplica(),
+                        priority,
+                        Objects.requireNonNull(group.findService()).getFeatureLevel());
     }
 
     @Override
@@ -90,7 +81,7 @@ final class GroupServiceContext implements ServiceContext {
 
     @Override
     public void setStreamUsage(int streamCount, long requestBytes) {
-        budget.setStreamUsage(streamCount, requestBytes);
+        capacity.memory().setStreamUsage(streamCount, requestBytes);
     }
 
     @Override
@@ -160,18 +151,14 @@ final class GroupServiceContext implements ServiceContext {
         return () -> group.callReplica(_ -> {
             if (owner.equals(group.findService())) {
                 action.run();
+                group.followStateGrowth();
             }
         });
     }
 
     @Override
     public HistoryLimits getHistoryLimits() {
-        return budget.getHistoryLimits();
-    }
-
-    @Override
-    public long getProtectedRevision() {
-        return budget.getProtectedRevision();
+        return capacity.reservations().getHistoryLimits(context.options().namespace());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetAsideReplica;
@@ -9,6 +10,7 @@ import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.Message;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.ReceiveWindow;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaHost;
 import io.viewstamp.replication.ReplicaReport;
@@ -17,11 +19,12 @@ import io.viewstamp.replication.ReplicaStorage;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
-import io.viewstamp.server.capacity.BudgetHost;
-import io.viewstamp.server.capacity.GroupBudget;
+import io.viewstamp.server.api.ReplicaCapacity;
+import io.viewstamp.server.capacity.CapacityHost;
 import io.viewstamp.server.capacity.GroupCapacity;
-import io.viewstamp.server.capacity.HistoryBudget;
-import io.viewstamp.server.capacity.MemberReports;
+import io.viewstamp.server.capacity.GroupMemory;
+import io.viewstamp.server.capacity.GroupReservations;
+import io.viewstamp.server.capacity.WriteGate;
 import io.viewstamp.server.replica.GroupCheckpoints;
 import io.viewstamp.server.replica.GroupLog;
 import io.viewstamp.server.replica.HostedState;
@@ -33,11 +36,13 @@ import io.viewstamp.server.serving.MemberChannel;
 import io.viewstamp.server.serving.ServingReplica;
 import io.viewstamp.server.serving.TickClock;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +50,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,21 +60,25 @@ import org.slf4j.LoggerFactory;
  * Connects one replica to its service, storage and peers. Every call into the replica or the service passes through
  * this class, so an exception from either discards both, and they are rebuilt from the durable state.
  */
-final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, BudgetHost {
+final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, CapacityHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
+    /** Of a checkpoint with the smallest keys. */
+    private static final int MAX_HEAP_TO_FILE_RATIO = 3;
 
     private final long groupId;
     private final GroupOwner owner;
     private final PeerHealth peers;
-    private final HistoryBudget.Share historyShare;
+
     private final LoopResources resources;
     private final TickScheduler.Entry ticks;
     private final Loop loop;
     private final HostingContext context;
     private final GroupStorage storage;
     private final GroupLog log;
-    private final GroupBudget budget;
-    private final MemberReports members;
+    private final GroupMemory memory;
+    private final GroupReservations reservations;
+    private final StateResidency residency;
     private final GroupServiceContext serviceContext;
     private final GroupCheckpoints checkpoints;
     private final HostedState state;
@@ -110,26 +120,28 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         this.context = context;
         this.peers = resources.peers();
         this.resources = resources;
-        this.historyShare = resources.historyBudget().createShare();
-        this.ticks = resources.ticks().addEntry(this::tick, this::hasClients);
+this.ticks = resources.ticks().addEntry(this::tick, this::hasClients);
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, resources.durability(), this::onDurable);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
         this.peerLevels = new PeerLevels(context.transport()::getFeatureLevel);
-        this.members = new MemberReports(context.nodeName(), context.ledger(), this::getReplica);
-        this.budget = new GroupBudget(groupId, loop, context.ledger(), resources.historyBudget(), members, this);
-        GroupCapacity capacity = new GroupCapacity(loop, context.ledger(), members, budget);
+        this.memory = new GroupMemory(groupId, context.ledger(), this);
+        this.reservations = new GroupReservations(
+                context.ledger(), memory, this, loop.getRandom().nextLong());
+        GroupCapacity capacity =
+                new GroupCapacity(memory, reservations, new WriteGate(context.ledger(), this, this::transferPrimary));
         this.serviceContext = new GroupServiceContext(
-                this, loop, context, budget, capacity, peerLevels, owner.getDeliveryWindow(), resources.tickClock());
+                this, loop, context, capacity, peerLevels, owner.getDeliveryWindow(), resources.tickClock());
         ServiceFactory services =
                 new ServiceFactory(serviceContext, context.options().namespace());
-        this.state = new HostedState(this, loop, storage, context.blockingExecutor(), budget, services);
-        this.checkpoints = new GroupCheckpoints(this, resources.checkpoints(), storage, log, state, budget, members);
+        this.state = new HostedState(this, loop, storage, context.blockingExecutor(), memory, services);
+        this.checkpoints = new GroupCheckpoints(this, resources.checkpoints(), storage, log, state, memory);
+        this.residency = new StateResidency(this, context.ledger(), memory, state, checkpoints);
         this.requests = new GroupRequests(
                 this,
                 owner,
                 new MemberChannel(context.transport(), loop, groupId),
-                capacity,
+                capacity.gate(),
                 context.budget().getBuffers(),
                 context.renewalBacklog(),
                 context.options());
@@ -144,8 +156,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         return requests;
     }
 
-    @Override
-    public HostedState getState() {
+    HostedState getState() {
         return state;
     }
 
@@ -167,14 +178,13 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
 
     /** Starts the first replica of this group on a node that has lost its state. */
     void startRecovering(Configuration configuration) {
-        state.deferLoading(0, false);
+        state.deferLoading(0, false, 0);
         launchReplica(host -> ViewstampedReplica.startRecovering(host, configuration));
     }
 
     void restart(StoredReplica stored) {
         log.setStoredState(stored);
-        state.deferLoading(stored.checkpointOpNumber(), false);
-        budget.onRestart(stored.entries());
+        state.deferLoading(stored.checkpointOpNumber(), false, checkpoints.getCheckpointBytes());
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
     }
 
@@ -184,7 +194,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
             reportOutput();
             notifiedSequence = 0;
             onStatusChanged();
-            updateBudget(getReplica());
+            memory.updateAccount();
         } catch (RuntimeException | Error e) {
             fail(e);
         }
@@ -212,6 +222,9 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
             delete();
             return null;
         }
+        long sizeBytes = Math.max(
+                hosted.copyBytes(),
+                state.isLoading() ? MAX_HEAP_TO_FILE_RATIO * (checkpoints.getMeasuredBytes() + getLogBytes()) : 0);
         stopPermanently();
         return SetAsideGroup.create(
                 context,
@@ -222,7 +235,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                         .setNamespace(namespace)
                         .setEpoch(hosted.report().configuration().epoch())
                         .setOpNumber(stored.getOpNumber())
-                        .setSizeBytes(Math.max(hosted.copyBytes(), budget.getMaxStateBytes()))
+                        .setSizeBytes(sizeBytes)
                         .build());
     }
 
@@ -233,7 +246,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         closeReplica();
         requests.abortAll("group " + groupId + " is deleted");
         checkpoints.releaseReservations();
-        budget.close();
+        memory.close();
         ticks.cancel();
         setCountedMembers(List.of());
     }
@@ -243,7 +256,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         replica = null;
         state.clear();
         contacts.clear();
-        historyShare.clear();
+
         if (closing != null) {
             try {
                 closing.close();
@@ -373,14 +386,20 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
             return;
         }
         contacts.add(sender);
-        callReplica(running -> {
-            Message admitted = budget.admitMessage(running, checkpoints, sender, envelope.message());
-            if (admitted != null) {
-                running.onMessage(
-                        sender, new Envelope(envelope.epoch(), envelope.view(), envelope.incarnation(), admitted));
-            }
-        });
+        callReplica(running -> running.onMessage(sender, envelope));
         resumeParkedRequests();
+    }
+
+    void onServingMessage(String sender, ServingMessage message) {
+        switch (message.getBodyCase()) {
+            case RESERVATION_REQUEST ->
+                callReplica(_ -> reservations.onRequest(sender, message.getReservationRequest()));
+            case RESERVATION_RESPONSE ->
+                callReplica(_ -> reservations.onResponse(sender, message.getReservationResponse()));
+            case UNLOADED_NOTICE ->
+                callReplica(running -> residency.onNotice(running, sender, message.getUnloadedNotice()));
+            default -> requests.onServingMessage(sender, message);
+        }
     }
 
     private void onDurable(long sequence) {
@@ -445,14 +464,13 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         serviceContext.tick(report != null && report.status() == ReplicaStatus.NORMAL && !isBetweenPrimaries());
         runReplicaAction(running -> {
             running.tick();
-            updateBudget(running);
+            residency.tick(running, Objects.requireNonNull(report));
             if (state.isLoading()) {
-                historyShare.clear();
+
                 return;
             }
             state.getService().tick();
             checkpoints.checkpointIfDue(running, state.getService());
-            historyShare.setHistoryBytes(state.getService().getHistoryBytes());
         });
         resumeParkedRequests();
         isTicking = false;
@@ -464,7 +482,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
             return 0;
         } else if (replica == null) {
             return Long.MAX_VALUE;
-        } else if (!replica.isIdle() || !budget.isIdle()) {
+        } else if (!replica.isIdle() || !memory.isIdle() || !residency.isIdle()) {
             return 0;
         } else if (state.isLoading()) {
             return Long.MAX_VALUE;
@@ -490,13 +508,6 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         } else if (getTickDelayMillis() <= TickClock.INTERVAL_MILLIS) {
             ticks.wake();
         }
-    }
-
-    private void updateBudget(Replica running) {
-        budget.tick(
-                running,
-                checkpoints,
-                report == null || report.status() != ReplicaStatus.NORMAL ? "" : report.primary());
     }
 
     private void setCountedMembers(List<String> newMembers) {
@@ -563,14 +574,19 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
                 report = copyWithoutServing(report, report.status());
             }
         });
-        long copyBytes = Math.max(budget.getUsage().getSnapshotBytes(), checkpoints.getMeasuredBytes());
+        long copyBytes = Math.max(
+                memory.getUsage().getSnapshotBytes(),
+                Math.max(state.getRequiredBytes(), checkpoints.getMeasuredBytes()));
         return report == null
                 ? null
                 : new HostedReplica(
                         groupId,
                         report,
                         state.isLoading(),
-                        budget.isStuck(),
+                        new ReplicaCapacity(
+                                state.isUnloaded(),
+                                context.ledger().cannotFreeLog() || checkpoints.isDownloadRefused(),
+                                residency.listUnloadedBackups()),
                         info[0],
                         copyBytes,
                         requests.getRequestCount());
@@ -641,7 +657,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         return listReachablePeers().size() >= getMembers().size() / 2;
     }
 
-    private List<String> getMembers() {
+    @Override
+    public List<String> getMembers() {
         return report == null ? List.of() : report.configuration().members();
     }
 
@@ -650,9 +667,45 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
         callReplica(Replica::probePrimary);
     }
 
+    /** Hands the primary role to one of the caught-up backups that are {@code suitable}, outside of the current call. */
+    void transferPrimary(Predicate<String> suitable) {
+        loop.runInNextIteration(() -> callReplica(running -> running.getReport().caughtUpBackups().stream()
+                .filter(suitable)
+                .min(Comparator.comparing(this::isImpaired))
+                .ifPresent(running::transferPrimary)));
+    }
+
     @Override
-    public void schedulePrimaryTransfer(String successor) {
-        loop.runInNextIteration(() -> callReplica(running -> running.transferPrimary(successor)));
+    public boolean hasLoadedState() {
+        return replica != null && !state.isLoading();
+    }
+
+    @Override
+    public void followStateGrowth() {
+        state.followGrowth();
+    }
+
+    @Override
+    public long getLogBytes() {
+        return replica == null ? 0 : replica.getLogBytes();
+    }
+
+    /** An uncommitted entry is yet to be copied into the state and into the history. */
+    @Override
+    public long getPendingLogBytes() {
+        return replica == null ? 0 : 2 * replica.getUncommittedLogBytes() + checkpoints.getRewriteBytes(replica);
+    }
+
+    @Override
+    public int getNodeLevel(String node) {
+        return node.equals(context.nodeName())
+                ? FeatureLevel.CURRENT
+                : context.transport().getFeatureLevel(node);
+    }
+
+    @Override
+    public void sendServingMessage(String node, ServingMessage.Builder message) {
+        context.transport().sendServingMessage(loop, node, groupId, message.build());
     }
 
     @Override
@@ -661,7 +714,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     }
 
     @Override
-    public void onStateLoaded() {
+    public void onStateChanged() {
         onStatusChanged();
         loop.runInNextIteration(owner::startNextLoader);
     }
@@ -756,13 +809,23 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     }
 
     @Override
+    public ReceiveWindow getReceiveWindow() {
+        return memory.getReceiveWindow();
+    }
+
+    @Override
+    public boolean decodesReceiveWindows(String node) {
+        return getNodeLevel(node) >= FeatureLevel.MEMORY_ALLOCATIONS;
+    }
+
+    @Override
     public long getMaxRetainedLogBytes() {
-        return budget.getMaxRetainedLogBytes();
+        return context.ledger().getLogLimits().retainedBytes();
     }
 
     @Override
     public long getMaxDownloadWindowBytes(String source) {
-        return members.getDownloadWindowBytes(source);
+        return reservations.getDownloadWindowBytes(source);
     }
 
     @Override
@@ -782,7 +845,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Bud
     @Override
     public void execute(long opNumber, byte[] command) {
         context.observer().onCommandExecuted(groupId, opNumber, command);
-        budget.onCommandExecuted(command);
+
         state.executeCommand(opNumber, command);
     }
 

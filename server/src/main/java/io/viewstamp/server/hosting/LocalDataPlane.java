@@ -14,6 +14,7 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.server.api.LocalGroups.LogDigest;
+import io.viewstamp.server.api.LocalReports.ReplicaChange;
 import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.replica.DurabilityQueue;
@@ -25,6 +26,7 @@ import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.commands.LogExecutor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -155,7 +157,7 @@ public final class LocalDataPlane implements DataPlane {
         if (!(reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node))) {
             return;
         }
-        context.ledger().getMember(node).setReachable(reachable);
+        context.ledger().setMemberReachable(node, reachable);
         if (reachable) {
             transport.retryConnections(node);
         }

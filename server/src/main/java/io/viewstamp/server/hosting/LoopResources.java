@@ -1,6 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.server.capacity.HistoryBudget;
 import io.viewstamp.server.replica.CheckpointResources;
 import io.viewstamp.server.replica.DurabilityQueue;
 import io.viewstamp.server.replica.LoadScheduler;
@@ -9,7 +8,7 @@ import io.viewstamp.server.serving.TickClock;
 /** What the groups of one loop share. */
 record LoopResources(
         DurabilityQueue durability,
-        HistoryBudget historyBudget,
+
         CheckpointResources checkpoints,
         PeerHealth peers,
         TickScheduler ticks,

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.ReceiveWindow;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.Failures;
@@ -16,7 +17,6 @@ import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.HealthVerdicts;
 import io.viewstamp.server.api.LocalReports.ReplicaChange;
-import io.viewstamp.server.capacity.HistoryBudget;
 import io.viewstamp.server.replica.CheckpointResources;
 import io.viewstamp.server.replica.CheckpointSlots;
 import io.viewstamp.server.replica.DownloadScheduler;
@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +59,7 @@ public final class ReplicaLoop implements GroupOwner {
     private final DurabilityQueue durability;
     private final RequestLimit requestLimit;
     private final DeliveryWindow deliveryWindow;
-    private final HistoryBudget historyBudget;
+
     private final PeerHealth peers = new PeerHealth();
     private final LoopResources resources;
     private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
@@ -85,18 +84,13 @@ public final class ReplicaLoop implements GroupOwner {
     private volatile long lastTickDelayNanos;
     private volatile long nextWatchdogNanos;
 
-    public ReplicaLoop(Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes) {
+    public ReplicaLoop(Loop loop, HostingContext context) {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
         this.deliveryWindow = new DeliveryWindow(loop, context.transport().getReplicaLoops());
 
-        this.historyBudget = new HistoryBudget(
-                context.options().historyBudgetBytes(),
-                loopCount,
-                nodeHistoryBytes,
-                context.options().namespace());
         CheckpointResources checkpoints = new CheckpointResources(
                 loop,
                 context.storage(),
@@ -107,7 +101,6 @@ public final class ReplicaLoop implements GroupOwner {
                 context.options().minCheckpointLogBytes());
         this.resources = new LoopResources(
                 durability,
-                historyBudget,
                 checkpoints,
                 peers,
                 new TickScheduler(),
@@ -299,7 +292,7 @@ public final class ReplicaLoop implements GroupOwner {
         context.ledger().setStorageQueueBytes(storageQueueBytes);
         storageBacklogged = storageQueueBytes > MAX_PENDING_STORAGE_BYTES;
         tickGroups();
-        historyBudget.updateLimits(context.budget().getHistoryLimitBytes());
+
         startNextLoader();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
             keepMembersConnected();
@@ -315,8 +308,11 @@ public final class ReplicaLoop implements GroupOwner {
             renewingGroups.forEach(HostedGroup::wake);
             renewingGroups.clear();
         }
-        if (context.ledger().isAnyMemberShort(context.options().namespace().getMinHistoryBytes())) {
-            wakeAllGroups();
+        for (long groupId : context.ledger().getExcessGroupIds()) {
+            HostedGroup group = groups.get(groupId);
+            if (group != null) {
+                group.wake();
+            }
         }
         notifier.notifyNextGroups();
         if (context.observer().shouldVerifySleepingGroups() && !notifier.hasPendingEvents()) {
@@ -352,7 +348,7 @@ public final class ReplicaLoop implements GroupOwner {
 
     @Override
     public void startNextLoader() {
-        resources.loads().startNextLoader(context.ledger().isWaitingForLoads());
+        resources.loads().startNextLoader(context.ledger().getReceiveWindow() != ReceiveWindow.OPEN);
     }
 
     /** Returns how long this loop has been stalled. Only the control loop may call it. */
@@ -420,7 +416,7 @@ public final class ReplicaLoop implements GroupOwner {
     public void onServingMessage(String sender, long groupId, ServingMessage message) {
         HostedGroup group = groups.get(groupId);
         if (group != null) {
-            group.getRequests().onServingMessage(sender, message);
+            group.onServingMessage(sender, message);
         }
     }
 

@@ -46,7 +46,8 @@ final class SetAsideGroup {
                 .mapToLong(entry -> (long) entry.length + ENTRY_OVERHEAD_BYTES)
                 .sum();
         // No checkpoint frees this log, so it counts as state.
-        context.ledger().openAccount(description.getGroupId()).update(new ReplicaUsage(logBytes, 0, 0, 0), "", 0);
+        context.ledger()
+                .setUsage(context.ledger().openAccount(description.getGroupId()), ReplicaUsage.ofState(logBytes));
     }
 
     /** Takes over the storage of a stopped replica, which holds {@code stored} once its writes are durable. */

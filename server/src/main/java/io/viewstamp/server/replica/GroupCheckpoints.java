@@ -3,12 +3,10 @@ package io.viewstamp.server.replica;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.server.budget.DiskReservations;
+import io.viewstamp.server.budget.HeapReservation;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.ReplicaUsage;
-import io.viewstamp.server.capacity.DownloadAdmission;
-import io.viewstamp.server.capacity.GroupBudget;
-import io.viewstamp.server.capacity.MeasuredCheckpoints;
-import io.viewstamp.server.capacity.MemberReports;
+import io.viewstamp.server.capacity.GroupMemory;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
@@ -16,17 +14,16 @@ import io.viewstamp.statemachine.serving.NamespaceService;
 import io.viewstamp.storage.CheckpointReader;
 import io.viewstamp.storage.CheckpointReceiver;
 import io.viewstamp.storage.GroupStorage;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint files of one group, and when to write one. A checkpoint is due when the log is about as large as the
  * previous checkpoint, which bounds both the write amplification and the log in memory by the size of the state.
  */
-public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints {
+public final class GroupCheckpoints implements Checkpoints {
     /** A rewrite unpacks the log on the event loop. */
     private static final long MAX_REWRITE_BYTES = 8L * 1024 * 1024;
 
@@ -39,19 +36,17 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
     /** The same in heap, for shards and sessions, which take long to write and load although their encoding is short. */
     private static final int STATE_BYTES_PER_RECORD = 16;
 
-    private static final long CATCH_UP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Between the checkpoints that an unloaded member asks for. */
+    private static final long REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Of a checkpoint that consists of shards. */
-    private static final int MAX_HEAP_TO_FILE_RATIO = 25;
-
+    private static final long OFFER_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long DOWNLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final ReplicaRunner runner;
     private final CheckpointResources shared;
     private final Loop loop;
     private final HostedState state;
-    private final GroupBudget budget;
-    private final MemberReports members;
+    private final GroupMemory memory;
     private final GroupStorage storage;
     private final GroupLog log;
     private final MemoryLedger ledger;
@@ -62,6 +57,17 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
     private long reservedDownloadBytes;
     private @Nullable CheckpointReceiver<Runnable> lastReceiver;
     private boolean immediateLoadingRequired;
+
+    /** The last download could not be decoded beside the present state. */
+    private boolean hasDownloadExceededMemory;
+
+    /** A download will replace the state, and the node has no memory for a snapshot that outlives it. */
+    private boolean isSnapshotBlocked;
+
+    private boolean isCheckpointRequested;
+    private boolean isDownloadRefused;
+    private long offerNanos;
+
     private long measuredOpNumber;
     private long checkpointBytes;
 
@@ -82,16 +88,14 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
             GroupStorage storage,
             GroupLog log,
             HostedState state,
-            GroupBudget budget,
-            MemberReports members) {
+            GroupMemory memory) {
         this.runner = runner;
         this.shared = shared;
         this.loop = shared.loop();
         this.storage = storage;
         this.log = log;
         this.state = state;
-        this.budget = budget;
-        this.members = members;
+        this.memory = memory;
         this.ledger = shared.ledger();
         this.disk = shared.disk();
         this.thresholdFactor = drawThresholdFactor(loop);
@@ -105,7 +109,8 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
     /** Starts a checkpoint or rewrites the group's records, if either is due. */
     public void checkpointIfDue(Replica replica, GroupService service) {
         isIdle = false;
-        if (writing || service.equals(awaitedService)) {
+        memory.setLacksDiskSpace(!writing && !disk.canStoreFile(estimateFileBytes(replica)));
+        if (writing || isSnapshotBlocked || service.equals(awaitedService)) {
             return;
         }
         long minLogBytes = shared.minLogBytes();
@@ -115,6 +120,7 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
             thresholdBytes = Math.max(minLogBytes / 8, Math.min(getCheckpointBytes() / 2, MAX_REWRITE_BYTES));
         }
         boolean isNeeded = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes
+                        || isCheckpointRequested
                         || freesMemory(replica, minLogBytes)
                         || shortensReplay(service))
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
@@ -138,9 +144,8 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
                     shared.slots().releaseSlot();
                 }
             });
-        } else if (log.isRewriteRequested() && shared.storage().getPendingBytes() < MAX_REWRITE_BYTES) {
-            // The WAL may ask all groups at once, and each rewrite copies a log.
-            replica.rewriteStorage();
+        } else {
+            rewriteIfRequested(replica);
         }
     }
 
@@ -149,38 +154,33 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
         return isIdle && !log.isRewriteRequested();
     }
 
-    /** Returns true if most of the state has been deleted, or if this node or another member needs the memory. */
+    /** Returns true if most of the state has been deleted, or if this node needs the memory. */
     private boolean freesMemory(Replica replica, long minLogBytes) {
-        long obsoleteBytes = budget.getObsoleteBytes();
-        if (obsoleteBytes + replica.getLogBytesSinceCheckpoint()
-                >= ledger.getLogLimits().checkpointBytes()) {
-            return true;
+        long obsoleteBytes = memory.getObsoleteBytes();
+        return obsoleteBytes + replica.getLogBytesSinceCheckpoint()
+                        >= ledger.getLogLimits().checkpointBytes()
+                || obsoleteBytes > Math.max(minLogBytes, memory.getUsage().getSnapshotBytes());
+    }
+
+    /** An unloaded member needs a later checkpoint. It repeats its request. */
+    public void requestCheckpoint(Replica replica) {
+        isCheckpointRequested = !writing
+                && loop.getNanoTime() - snapshotNanos >= REQUEST_INTERVAL_NANOS
+                && replica.getCommitNumber() > log.getCheckpointOpNumber();
+    }
+
+    /** Lets the WAL free its old segments, if it has asked for that. */
+    public void rewriteIfRequested(Replica replica) {
+        // The WAL may ask all groups at once, and each rewrite copies a log.
+        if (log.isRewriteRequested() && shared.storage().getPendingBytes() < MAX_REWRITE_BYTES) {
+            replica.rewriteStorage();
         }
-        return obsoleteBytes > minLogBytes
-                && (obsoleteBytes > budget.getUsage().getSnapshotBytes()
-                        || (loop.getNanoTime() - snapshotNanos >= CATCH_UP_INTERVAL_NANOS
-                                && members.hasMemberThatRefusesEntries()));
-    }
-
-    @Override
-    public boolean lacksDiskSpace(Replica replica) {
-        return !writing && !fitsOnDisk(replica);
-    }
-
-    /** A transfer may keep an earlier file. Without a checkpoint the log reaches its limit, and only small writes proceed. */
-    private boolean fitsOnDisk(Replica replica) {
-        return ledger.canStoreFile(estimateFileBytes(replica));
     }
 
     private long estimateFileBytes(Replica replica) {
-        ReplicaUsage usage = budget.getUsage();
+        ReplicaUsage usage = memory.getUsage();
         return usage.historyBytes()
                 + Math.min(usage.stateBytes(), checkpointBytes + replica.getLogBytesSinceCheckpoint());
-    }
-
-    @Override
-    public DiskReservations getDiskReservations() {
-        return disk;
     }
 
     private boolean hasObsoleteFiles() {
@@ -197,7 +197,7 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
                 >= Math.max(MIN_REPLAY_RECORD_COUNT, checkpointRecordCount) * thresholdFactor;
     }
 
-    @Override
+    /** Returns the size of the entries that will be copied into the WAL when the running checkpoint is durable. */
     public long getRewriteBytes(Replica replica) {
         return writing ? Math.max(0, replica.getLogBytesSinceCheckpoint() - snapshotLogBytes) : 0;
     }
@@ -207,12 +207,6 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
         return checkpointBytes;
     }
 
-    @Override
-    public long getCheckpointOpNumber() {
-        return log.getCheckpointOpNumber();
-    }
-
-    @Override
     public long getCheckpointBytes() {
         if (measuredOpNumber != log.getCheckpointOpNumber()) {
             measuredOpNumber = log.getCheckpointOpNumber();
@@ -234,13 +228,14 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
             Snapshot snapshot = service.takeSnapshot();
             snapshotRecordCount = service.getProcessedRecordCount();
             snapshotNanos = loop.getNanoTime();
-            budget.onSnapshotTaken();
+            isCheckpointRequested = false;
+            memory.onSnapshotTaken();
             storage.writeCheckpoint(opNumber, snapshot::writeTo, () -> {
                 releaseSlot();
                 snapshot.release();
                 // A state transfer or a reset may have replaced the state in the meantime.
                 if (state.hasService(service)) {
-                    budget.onCheckpointWritten();
+                    memory.onCheckpointWritten();
                     runner.callReplica(replica -> replica.onCheckpointWritten(opNumber));
                 }
             });
@@ -303,50 +298,47 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
         immediateLoadingRequired = true;
     }
 
+    /** A running checkpoint keeps the state in memory that the download would replace. */
     @Override
-    public boolean canStartDownload() {
-        if (lastReceiver != null && lastReceiver.isDiscarding()) {
-            return false;
-        }
-        StateLoader loader = state.getLoader();
-        boolean isDecoding = loader != null && loader.isStarted() && loader.getPartialService() == null;
-        return !(writing || isDecoding) || canDuplicateState();
+    public boolean canReceive(long sizeBytes) {
+        // A download writes chunk by chunk, so it does not delay the deletion of obsolete files.
+        isDownloadRefused = (lastReceiver != null && lastReceiver.isDiscarding())
+                || (writing && !canDuplicateState(sizeBytes))
+                || !disk.canReserve(sizeBytes, false);
+        offerNanos = loop.getNanoTime();
+        return !isDownloadRefused;
     }
 
-    private boolean canDuplicateState() {
-        long undecodedBytes = state.getLoader() == null ? 0 : MAX_HEAP_TO_FILE_RATIO * getCheckpointBytes();
-        return ledger.canDuplicate(Math.max(undecodedBytes, budget.getUsage().getSnapshotBytes()));
+    /** Returns true while the checkpoint that a member keeps offering has to wait. */
+    public boolean isDownloadRefused() {
+        return isDownloadRefused && loop.getNanoTime() - offerNanos < OFFER_LIFETIME_NANOS;
     }
 
-    /** Drops the state that a download will replace, unless the node has memory for both. Its checkpoint and log stay. */
-    private @Nullable StateLoader unloadUnlessBothFit() {
-
-        if (state.isServing() || canDuplicateState()) {
-            return null;
-        }
-        state.deferLoading(log.getCheckpointOpNumber(), false);
-        StateLoader loader = Objects.requireNonNull(state.getLoader());
-        loader.setPostponed(true);
-        return loader;
+    private boolean canDuplicateState(long fileBytes) {
+        return memory.canDuplicate(Math.max(fileBytes, memory.getUsage().getSnapshotBytes()));
     }
 
-    /** Only a replica that has lost its state installs a checkpoint undecoded; an invalid one then replaces nothing. */
+    /**
+     * Decodes the checkpoint before it replaces the state, so that an invalid one replaces nothing. A replica that has lost
+     * its state, or has no memory for both, installs it undecoded.
+     */
     @Override
     public Receiver openReceiver(long opNumber, long sizeBytes) {
-        boolean deferred = runner.hasLostState() && !immediateLoadingRequired;
-        StateLoader postponedLoader = unloadUnlessBothFit();
-        DownloadAdmission admission = budget.getDownloadAdmission();
-        long keptBytes =
-                deferred || postponedLoader != null ? 0 : budget.getUsage().getSnapshotBytes();
-        LongPredicate hasCapacity =
-                heapBytes -> admission.tryExtendReservation(opNumber, sizeBytes, heapBytes, keptBytes);
+        boolean lacksMemory = state.isUnloaded() || hasDownloadExceededMemory || !canDuplicateState(sizeBytes);
+        boolean isDeferred = lacksMemory || (runner.hasLostState() && !immediateLoadingRequired);
+        isSnapshotBlocked = lacksMemory;
+        HeapReservation reservation = memory.createReservation();
+        AtomicBoolean exceedsMemory = new AtomicBoolean();
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
-            if (deferred) {
-                NamespaceService.measureSnapshot(content, hasCapacity);
-                return () -> state.deferLoading(opNumber, true);
+            if (isDeferred) {
+                long heapBytes = NamespaceService.measureSnapshot(content);
+                return () -> state.deferLoading(opNumber, true, heapBytes);
             }
-            GroupService service = state.getServiceFactory().loadService(content, hasCapacity);
-            return () -> state.setService(service);
+            GroupService service = state.getServiceFactory().loadService(content, heapBytes -> {
+                exceedsMemory.set(!reservation.tryGrow(heapBytes));
+                return !exceedsMemory.get();
+            });
+            return () -> state.installService(service);
         });
         lastReceiver = receiver;
         releaseDownloadBytes();
@@ -360,8 +352,7 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
 
             @Override
             public void write(byte[] chunk, Runnable onWritten) {
-                // Renews the reservation that admitted the offer.
-                var _ = admission.tryReserve(sizeBytes);
+
                 int chunkBytes = chunk.length;
                 receiver.write(chunk, () -> {
                     if (receiver.equals(lastReceiver)) {
@@ -392,20 +383,21 @@ public final class GroupCheckpoints implements Checkpoints, MeasuredCheckpoints 
                                 ? null
                                 : () -> {
                                     receiver.accept();
-                                    budget.onStateReplaced();
+                                    reservation.release();
                                     replaceState.run();
+                                    memory.updateAccount();
                                 })));
             }
 
             @Override
             public void close() {
                 closed = true;
+                hasDownloadExceededMemory = exceedsMemory.get();
+                reservation.release();
                 receiver.close();
                 if (receiver.equals(lastReceiver)) {
+                    isSnapshotBlocked = false;
                     releaseDownloadBytes();
-                }
-                if (postponedLoader != null) {
-                    postponedLoader.setPostponed(false);
                 }
             }
         };

@@ -3,9 +3,9 @@ package io.viewstamp.server.replica;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the {@link StateLoader}s of one loop's backups, a few at a time. They wait while a replica of the loop recovers,
@@ -19,7 +19,7 @@ public final class LoadScheduler {
     private static final int MAX_STARTED_COUNT = 3;
 
     /** In the order in which they began to wait. */
-    private final Set<HostedState> waitingStates = new LinkedHashSet<>();
+    private final SequencedSet<HostedState> waitingStates = new LinkedHashSet<>();
 
     private final Set<HostedState> startedStates = new HashSet<>();
     private final Set<HostedState> recoveringStates = new HashSet<>();
@@ -27,7 +27,7 @@ public final class LoadScheduler {
     /** Must be called when the loader of {@code state} or the status of its replica has changed. */
     public void updateState(HostedState state) {
         StateLoader loader = state.getLoader();
-        setMembership(waitingStates, state, loader != null && !loader.isStarted());
+        setMembership(waitingStates, state, loader != null && !loader.isStarted() && !state.isUnloaded());
         setMembership(startedStates, state, loader != null && loader.isStarted());
         setMembership(recoveringStates, state, state.isRecovering());
     }
@@ -42,20 +42,12 @@ public final class LoadScheduler {
 
     /** Starts the loader that has waited longest. {@code isUrgent} means that a recovery may be waiting for the loads. */
     public void startNextLoader(boolean isUrgent) {
-        HostedState oldest = startedStates.size() < MAX_STARTED_COUNT ? findOldestState() : null;
+        HostedState oldest =
+                startedStates.size() < MAX_STARTED_COUNT && !waitingStates.isEmpty() ? waitingStates.getFirst() : null;
         if (oldest != null
                 && (isUrgent || recoveringStates.isEmpty() || getLoader(oldest).getAgeNanos() >= MAX_DELAY_NANOS)) {
             oldest.startLoader();
         }
-    }
-
-    private @Nullable HostedState findOldestState() {
-        for (HostedState state : waitingStates) {
-            if (!getLoader(state).isPostponed()) {
-                return state;
-            }
-        }
-        return null;
     }
 
     private static StateLoader getLoader(HostedState state) {

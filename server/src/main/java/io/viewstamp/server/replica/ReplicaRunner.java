@@ -28,8 +28,8 @@ public interface ReplicaRunner {
     /** The replica has lost its state, and recovers from other members. */
     void onCheckpointInvalid(long opNumber);
 
-    /** The state has executed every committed command. */
-    void onStateLoaded();
+    /** The state has executed every committed command, or has been unloaded. */
+    void onStateChanged();
 
     /** The state has got, started or lost a {@link StateLoader}. */
     void onLoaderChanged();

@@ -30,7 +30,7 @@ public final class StateCopy {
             GroupService service = state.getService();
             NavigableMap<Long, byte[]> commands = replica.getUncommittedCommands();
             service.runAfterApplied(() -> {
-                Snapshot snapshot = service.takeSnapshot();
+                Snapshot snapshot = service.takeSnapshotFor(commands.values());
                 executor.execute(() -> {
                     GroupService copy = build(
                             runner.getGroupId(),

@@ -1,6 +1,7 @@
 package io.viewstamp.server.replica;
 
 import io.viewstamp.replication.Replica;
+import io.viewstamp.server.budget.HeapReservation;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.storage.GroupStorage;
@@ -9,8 +10,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +29,32 @@ final class StateLoader {
     /** What a step counts that leaves its command unfinished. */
     private static final int FULL_STEP_BYTES = SLICE_BYTES / 8;
 
+    /** The holder of the state. */
+    interface Owner {
+        boolean isCurrentLoader(StateLoader loader);
+
+        /** Returns false if {@code service} has outgrown the node, and the loader has been replaced. */
+        boolean tryFollowGrowth(GroupService service);
+
+        /** The checkpoint takes at least {@code requiredBytes} of heap, which do not fit. */
+        void onMemoryExceeded(long requiredBytes);
+
+        /** {@code service} has executed every committed command. */
+        void onLoaded(GroupService service);
+    }
+
     private final ReplicaRunner runner;
     private final Loop loop;
     private final ServiceFactory services;
-    private final Predicate<StateLoader> isCurrentLoader;
-    private final Consumer<GroupService> onLoaded;
+    private final Owner owner;
+    private final HeapReservation reservation;
     private final long createdNanos;
     private final boolean downloaded;
     private long executedOpNumber;
     private boolean started;
     private byte @Nullable [] suspendedCommand;
-    private boolean postponed;
+
     private @Nullable GroupService partialService;
-    private volatile long decodedBytes;
 
     /** Live writes committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
     private long committedBytes;
@@ -50,7 +62,7 @@ final class StateLoader {
     /**
      * @param checkpointOpNumber 0 for the initial state
      * @param downloaded this process has received the checkpoint from another member
-     * @param onLoaded receives the service once it has executed every committed command
+     * @param reservation holds the heap of the checkpoint until it is decoded
      */
     StateLoader(
             ReplicaRunner runner,
@@ -58,13 +70,13 @@ final class StateLoader {
             ServiceFactory services,
             long checkpointOpNumber,
             boolean downloaded,
-            Predicate<StateLoader> isCurrentLoader,
-            Consumer<GroupService> onLoaded) {
+            Owner owner,
+            HeapReservation reservation) {
         this.runner = runner;
         this.loop = loop;
         this.services = services;
-        this.isCurrentLoader = isCurrentLoader;
-        this.onLoaded = onLoaded;
+        this.owner = owner;
+        this.reservation = reservation;
         this.downloaded = downloaded;
         this.createdNanos = loop.getNanoTime();
         this.executedOpNumber = checkpointOpNumber;
@@ -74,24 +86,15 @@ final class StateLoader {
         return started;
     }
 
-    boolean isPostponed() {
-        return postponed;
-    }
-
-    /** A postponed loader starts only on a primary. */
-    void setPostponed(boolean postponed) {
-        this.postponed = postponed;
-    }
-
     /** Returns the state as far as it is built, or null until the checkpoint is decoded. */
     @Nullable
     GroupService getPartialService() {
         return partialService;
     }
 
-    /** Returns the heap of the part of the checkpoint that is decoded. */
-    long getDecodedBytes() {
-        return decodedBytes;
+    /** Frees the memory that this loader has reserved, which also ends its decoding. */
+    void abandon() {
+        reservation.release();
     }
 
     long getAgeNanos() {
@@ -126,16 +129,20 @@ final class StateLoader {
      * unless the checkpoint is {@link #downloaded}, in which case its source still has it.
      */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
+        long[] refusedBytes = {0};
         try {
             GroupService service = services.loadService(content, heapBytes -> {
-                decodedBytes = heapBytes;
-                return true;
+                refusedBytes[0] = reservation.tryGrow(heapBytes) ? 0 : heapBytes;
+                return refusedBytes[0] == 0;
             });
             return () -> startExecution(service);
         } catch (UncheckedIOException e) {
             // A read error, which fails the storage.
             throw e;
         } catch (IOException | RuntimeException e) {
+            if (refusedBytes[0] > 0) {
+                return () -> runner.callReplica(_ -> owner.onMemoryExceeded(refusedBytes[0]));
+            }
             if (downloaded) {
                 throw e;
             }
@@ -163,7 +170,7 @@ final class StateLoader {
 
     /** A state transfer, a reset or a failure may have replaced this loader in the meantime. */
     private boolean isCurrent() {
-        return isCurrentLoader.test(this);
+        return owner.isCurrentLoader(this);
     }
 
     private void continueLoading(GroupService service) {
@@ -173,6 +180,11 @@ final class StateLoader {
     }
 
     private void executeSlice(Replica replica, GroupService service) {
+        // The replica's account includes the service from here on.
+        reservation.release();
+        if (!owner.tryFollowGrowth(service)) {
+            return;
+        }
         long startNanos = loop.getNanoTime();
         long remainingBytes = SLICE_BYTES + committedBytes;
         committedBytes = 0;
@@ -184,6 +196,9 @@ final class StateLoader {
             }
             byte[] command = suspendedCommand != null ? suspendedCommand : replica.findCommand(executedOpNumber + 1);
             suspendedCommand = command == null || service.applyStep(executedOpNumber + 1, command) ? null : command;
+            if (!owner.tryFollowGrowth(service)) {
+                return;
+            }
             if (suspendedCommand != null) {
                 remainingBytes -= FULL_STEP_BYTES;
                 continue;
@@ -193,6 +208,6 @@ final class StateLoader {
                 remainingBytes -= command.length + COMMAND_OVERHEAD_BYTES;
             }
         }
-        onLoaded.accept(service);
+        owner.onLoaded(service);
     }
 }

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.Write;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.admission.CallerListener;
@@ -15,7 +16,7 @@ import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestQueue;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.api.NodeOptions;
-import io.viewstamp.server.capacity.GroupCapacity;
+import io.viewstamp.server.capacity.WriteGate;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
@@ -41,7 +42,7 @@ public final class GroupRequests implements CallerListener {
     private final ServingReplica replica;
     private final ServingLoop servingLoop;
     private final MemberChannel channel;
-    private final GroupCapacity capacity;
+    private final WriteGate gate;
     private final ResourceBudget buffers;
     private final int spreadConnectionCount;
     private final Loop loop;
@@ -72,14 +73,14 @@ public final class GroupRequests implements CallerListener {
             ServingReplica replica,
             ServingLoop servingLoop,
             MemberChannel channel,
-            GroupCapacity capacity,
+            WriteGate gate,
             ResourceBudget buffers,
             RenewalBacklog renewalBacklog,
             NodeOptions options) {
         this.replica = replica;
         this.servingLoop = servingLoop;
         this.channel = channel;
-        this.capacity = capacity;
+        this.gate = gate;
         this.buffers = buffers;
         this.loop = servingLoop.getLoop();
         this.spreadConnectionCount = options.spreadConnectionCount();
@@ -116,13 +117,24 @@ public final class GroupRequests implements CallerListener {
             requestCount += request instanceof GetBatch batch ? batch.getSize() : 1;
 
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
-            if (opened != null) {
+            if (opened != null && !(mayOvertake(request) && writes.tryOvertake(opened))) {
                 (request.getBodyCase() == Request.BodyCase.WRITE
                                 ? writes
                                 : GroupService.hasPriority(request) ? priorityRequests : reads)
                         .add(opened);
             }
         }
+    }
+
+    /** Returns true for a write other than a put, which follows no pending write of its client. */
+    private static boolean mayOvertake(ClientRequest request) {
+        if (request.getBodyCase() != Request.BodyCase.WRITE || request instanceof ClientRequest.Put) {
+            return false;
+        }
+        Write write = request.toMessage().getWrite();
+        return write.getClientId() == 0
+                ? write.getCommand().hasRegisterClient()
+                : write.getRequestNumber() == write.getLowestPendingNumber();
     }
 
     private void controlStream(ClientRequest request, OpenRequest stream) {
@@ -139,16 +151,10 @@ public final class GroupRequests implements CallerListener {
             case RESPONSES_LOST -> forwarder.abandonRequests();
             case RESPONSE -> forwarder.onResponse(message.getResponse());
             case PINNED_REVISION ->
-                replica.callLoadedService(service -> addMemberPins(sender, message, service.getHistoryPins()));
+                replica.callLoadedService(service -> service.getHistoryPins()
+                        .setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
-            case LINK_PROBE, BODY_NOT_SET -> {}
-        }
-    }
-
-    private static void addMemberPins(String sender, ServingMessage message, HistoryPins pins) {
-        pins.setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS);
-        if (message.getListingRevision() != 0) {
-            pins.addMemberListing(message.getListingRevision());
+            case RESERVATION_REQUEST, RESERVATION_RESPONSE, UNLOADED_NOTICE, LINK_PROBE, BODY_NOT_SET -> {}
         }
     }
 
@@ -201,9 +207,8 @@ public final class GroupRequests implements CallerListener {
                 return false;
             }
             refusedWrites.addWrite(open.request);
-            capacity.onWriteRefused();
         }
-        open.refuseAsOverloaded(capacity.describeDelay());
+        open.refuseAsOverloaded(gate.describeDelay());
         return true;
     }
 
@@ -342,7 +347,6 @@ public final class GroupRequests implements CallerListener {
         }
 
         reports.sendPin(pins.getOldestLocalRevision(), report -> {
-            report.setListingRevision(pins.getOldestLocalListingRevision());
             replica.listReachablePeers().forEach(node -> channel.sendMessage(node, report));
         });
         String primary = replica.findPrimaryForForwarding();

@@ -3,11 +3,15 @@ package io.viewstamp.server.budget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.replication.ReceiveWindow;
+import io.viewstamp.statemachine.MemoryReserver.Demand;
+import io.viewstamp.statemachine.MemoryReserver.Reservation;
 import java.lang.ref.Reference;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,15 +30,16 @@ class MemoryLedgerTest {
                     ResourceLimits.deriveLimits(512 * MEBIBYTE, 512 * MEBIBYTE, 10_000),
                     () -> DiskSpace.UNLIMITED,
                     () -> liveHeapBytes.getAndSet(HeapCorrection.NO_MEASUREMENT),
-                    () -> POOL_BYTES));
+                    () -> POOL_BYTES),
+            40 * MEBIBYTE,
+            4 * MEBIBYTE);
+    private final ReplicaAccount account = ledger.openAccount(1);
 
     private CapacityReport reportUsage(long stateMebibytes, long logMebibytes, long transientMebibytes) {
-        ledger.openAccount(1)
-                .update(
-                        new ReplicaUsage(
-                                stateMebibytes * MEBIBYTE, 0, logMebibytes * MEBIBYTE, transientMebibytes * MEBIBYTE),
-                        "n1",
-                        0);
+        ledger.setUsage(
+                account,
+                new ReplicaUsage(
+                        stateMebibytes * MEBIBYTE, 0, 0, logMebibytes * MEBIBYTE, transientMebibytes * MEBIBYTE));
         ledger.update(0);
         return ledger.getReport();
     }
@@ -43,15 +48,16 @@ class MemoryLedgerTest {
     @CsvSource({"256, 60", "512, 75", "1024, 75", "16384, 75"})
     void stateMayFillThreeQuartersOfALargeHeap(long heapMebibytes, double expectedPercent) {
         ResourceLimits limits = ResourceLimits.deriveLimits(heapMebibytes * MEBIBYTE, MEBIBYTE, 10_000);
-        long limitBytes =
-                new MemoryLedger("n1", new NodeBudget("n1", limits)).getReport().getLimitBytes();
+        long limitBytes = new MemoryLedger("n1", new NodeBudget("n1", limits), MEBIBYTE, MEBIBYTE)
+                .getReport()
+                .getLimitBytes();
 
         assertThat(100.0 * limitBytes / ((heapMebibytes - 24) * MEBIBYTE)).isCloseTo(expectedPercent, within(0.01));
     }
 
     /** 391 MiB are just above the 80% up to which primaries admit sessions. */
     @ParameterizedTest
-    @CsvSource({"370, true, true", "380, false, true", "391, false, true", "397, false, false"})
+    @CsvSource({"370, true, true", "381, false, true", "391, false, true", "397, false, false"})
     void resumedStreamFitsBeyondTheReserve(long stateMebibytes, boolean admitsNew, boolean admitsResumed) {
         reportUsage(stateMebibytes, 0, 0);
 
@@ -69,24 +75,102 @@ class MemoryLedgerTest {
                 .containsExactly(POOL_BYTES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, OPEN", "70, RESTRICTED", "85, CRITICAL", "100, CLOSED"})
+    void windowNarrowsAsTheLogGrowsWithoutAnUpdate(long logMebibytes, ReceiveWindow expectedWindow) {
+        ledger.setUsage(account, new ReplicaUsage(350 * MEBIBYTE, 0, 0, logMebibytes * MEBIBYTE, 0));
+
+        assertThat(ledger.getReceiveWindow()).isEqualTo(expectedWindow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32, OPEN", "31, RESTRICTED", "15, CRITICAL", "7, CLOSED"})
+    void windowKeepsTheLastSegmentsOfTheDiskForDeletions(long freeMebibytes, ReceiveWindow expectedWindow) {
+        ledger.setDiskSpace(new DiskSpace(10_000 * MEBIBYTE, freeMebibytes * MEBIBYTE));
+        ledger.update(0);
+
+        assertThat(ledger.getReceiveWindow()).isEqualTo(expectedWindow);
+    }
+
     @Test
-    void overcommittedNodeAdmitsLimitedDeletionsOnlyIfItLacksDiskSpace() {
-        MemberCapacity member = ledger.getMember("n1");
-        reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, 1)).isFalse();
+    void historyAloneNeverKeepsACompactionOutOfTheLog() {
+        ledger.setUsage(account, new ReplicaUsage(300 * MEBIBYTE, 180 * MEBIBYTE, 0, 0, 0));
 
-        ledger.openAccount(1).setLacksDiskSpace(true);
-        reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, MemberCapacity.DELETION_ALLOWANCE_BYTES))
-                .isTrue();
+        assertThat(ledger.getReceiveWindow()).isEqualTo(ReceiveWindow.RESTRICTED);
+    }
 
-        member.chargeDeletion(DeletionStep.SMALL_DELETION, MemberCapacity.DELETION_ALLOWANCE_BYTES);
-        reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, 1)).isFalse();
+    @Test
+    void groupsNeverReserveTheSameRoom() {
+        long limitBytes = ledger.getReport().getLimitBytes();
+        Demand demand = new Demand(0, 100 * MEBIBYTE, 110 * MEBIBYTE, false);
 
-        reportUsage(350, 0, 0);
-        reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, 1)).isTrue();
+        List<Reservation> reservations = LongStream.range(2, 6)
+                .mapToObj(groupId -> ledger.reserveState(ledger.openAccount(groupId), demand))
+                .toList();
+
+        assertThat(reservations.stream().mapToLong(Reservation::bytes).sum()).isBetween(300 * MEBIBYTE, limitBytes);
+        assertThat(reservations.getLast().bytes()).isZero();
+        assertThat(reservations.getLast().shortage()).contains("n1", "memory_bytes");
+    }
+
+    @Test
+    void onlyCoordinationUsesTheReserve() {
+        long stateBytes = reportUsage(370, 0, 0).getUsedBytes();
+
+        assertThat(ledger.reserveState(account, new Demand(stateBytes, stateBytes + 1, stateBytes + 1, false))
+                        .bytes())
+                .isZero();
+        assertThat(ledger.reserveState(account, new Demand(stateBytes, stateBytes + 1, stateBytes + 1, true))
+                        .bytes())
+                .isEqualTo(stateBytes + 1);
+        assertThat(ledger.reserveState(account, new Demand(stateBytes, 400 * MEBIBYTE, 400 * MEBIBYTE, true))
+                        .bytes())
+                .isZero();
+    }
+
+    @Test
+    void closedAccountLeavesNothingBehind() {
+        long initialBytes = reportUsage(0, 0, 0).getUsedBytes();
+        ReplicaAccount other = ledger.openAccount(2);
+        HeapReservation reservation = ledger.createReservation(other);
+        assertThat(reservation.tryGrow(100 * MEBIBYTE)).isTrue();
+        assertThat(reservation.tryGrow(500 * MEBIBYTE)).isFalse();
+
+        ledger.closeAccount(2);
+        reservation.release();
+        ledger.setUsage(other, ReplicaUsage.ofState(MEBIBYTE));
+
+        assertThat(reportUsage(0, 0, 0).getUsedBytes()).isEqualTo(initialBytes);
+    }
+
+    @Test
+    void largeHistoriesShareWhatTheSmallOnesLeave() {
+        for (long groupId = 2; groupId < 14; groupId++) {
+            ledger.setUsage(
+                    ledger.openAccount(groupId), new ReplicaUsage(0, (groupId < 4 ? 100 : 1) * MEBIBYTE, 0, 0, 0));
+        }
+        ledger.update(0);
+
+        long budgetBytes = ledger.describeResources().stream()
+                .filter(usage -> usage.getResource().equals("history_bytes"))
+                .findFirst()
+                .orElseThrow()
+                .getLimit();
+        assertThat(ledger.getHistoryLimits().pinnedBytes()).isEqualTo((budgetBytes - 10 * MEBIBYTE) / 2);
+        assertThat(ledger.getHistoryLimits().recentBytes()).isEqualTo(15 * MEBIBYTE);
+        assertThat(ledger.getExcessGroupIds()).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void transferLosesItsLogOnlyAfterTheWindowHasBeenNarrowForAWhile() {
+        ledger.update(SECOND);
+        ledger.setUsage(account, new ReplicaUsage(350 * MEBIBYTE, 0, 0, 70 * MEBIBYTE, 0));
+
+        ledger.update(2 * SECOND);
+        assertThat(ledger.getLogLimits().retainedBytes()).isPositive();
+
+        ledger.update(3 * SECOND);
+        assertThat(ledger.getLogLimits().retainedBytes()).isZero();
     }
 
     @Test
@@ -97,35 +181,6 @@ class MemoryLedgerTest {
 
         assertThat(report.getWindowBytes()).isZero();
         assertThat(report.getUsedBytes()).isLessThan(report.getLimitBytes());
-    }
-
-    @Test
-    void exhaustedNodeAdmitsNoSmallWriteEvenWithoutANewReport() {
-        reportUsage(250, 50, 150);
-
-        assertThat(ledger.getMember("n1").isWindowOpen(true, 0)).isFalse();
-        assertThat(ledger.getMember("n1").isWindowOpen(true, 10 * SECOND)).isFalse();
-    }
-
-    @Test
-    void undecodedCheckpointsKeepANodeFromCatchingUp() {
-        long windowBytes = reportUsage(140, 0, 0).getWindowBytes();
-        assertThat(ledger.canEnlargeState(0) && ledger.canReceiveEntries(0)).isTrue();
-        ledger.openAccount(1).setUnmeasuredBytes(300 * MEBIBYTE);
-
-        assertThat(reportUsage(140, 0, 0).getWindowBytes()).isBetween(1L, windowBytes / 10);
-        assertThat(ledger.canEnlargeState(0) || ledger.canReceiveEntries(0)).isFalse();
-        assertThat(ledger.isWaitingForLoads()).isTrue();
-        assertThat(ledger.tryReserveCheckpoint(2, 10 * MEBIBYTE, 0, 0)).isFalse();
-    }
-
-    @Test
-    void pausedMemberDelaysWritesOnlyBriefly() {
-        MemberCapacity member = ledger.getMember("n2");
-        member.decodeReport(reportUsage(250, 50, 150).toByteString());
-
-        assertThat(member.isWindowOpen(false, 0)).isFalse();
-        assertThat(member.isWindowOpen(false, SECOND / 2)).isTrue();
     }
 
     @Test

@@ -143,7 +143,7 @@ class ClusterControllerTest {
                 DataPlane.class.getClassLoader(), new Class<?>[] {DataPlane.class}, (_, method, arguments) -> {
                     recordCall(method.getName(), arguments);
                     if (method.getReturnType() == MemoryLedger.class) {
-                        return new MemoryLedger("n1", new NodeBudget("n1", ResourceLimits.UNLIMITED));
+                        return new MemoryLedger("n1", new NodeBudget("n1", ResourceLimits.UNLIMITED), 1 << 20, 1 << 20);
                     }
                     if (method.getName().equals("getFeatureLevel")) {
                         return FeatureLevel.CURRENT;

@@ -22,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +72,7 @@ class GetDispatcherTest {
                 null,
                 null);
         List<ReplicaLoop> loops = transport.getReplicaLoops().stream()
-                .map(loop -> new ReplicaLoop(loop, 2, context, new AtomicLong()))
+                .map(loop -> new ReplicaLoop(loop, context))
                 .toList();
         return new GetDispatcher(loops.getFirst(), loops, context);
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
-import io.viewstamp.server.capacity.GroupBudget;
-import io.viewstamp.server.capacity.MemberReports;
+import io.viewstamp.server.capacity.CapacityHost;
+import io.viewstamp.server.capacity.GroupMemory;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.TestLoops;
@@ -29,13 +29,14 @@ class HostedStateTest {
     void stateThatIsBeingLoadedHasNoSummaryAndLearnsThatItMissedNotes() {
         Loop loop = TestLoops.createClockOnlyLoop(
                 createStub(NodeRuntime.class, name -> name.equals("getNanoTime") ? 0L : null));
-        MemoryLedger ledger = new MemoryLedger("n1", new NodeBudget("n1", ResourceLimits.UNLIMITED));
-        GroupBudget budget = new GroupBudget(1, loop, ledger, null, new MemberReports("n1", ledger, () -> null), null);
+        MemoryLedger ledger = new MemoryLedger("n1", new NodeBudget("n1", ResourceLimits.UNLIMITED), 1 << 20, 1 << 20);
+        GroupMemory memory = new GroupMemory(
+                1, ledger, createStub(CapacityHost.class, name -> name.equals("findService") ? null : 0L));
         HostedState state =
-                new HostedState(createStub(ReplicaRunner.class, _ -> false), loop, null, null, budget, null);
+                new HostedState(createStub(ReplicaRunner.class, _ -> false), loop, null, null, memory, null);
         List<String> serviceCalls = new ArrayList<>();
 
-        state.deferLoading(0, false);
+        state.deferLoading(0, false, 0);
         state.recordNote(new byte[0]);
         assertThat(state.summarizeNotes()).isEmpty();
         state.setService(createStub(GroupService.class, serviceCalls::add));

@@ -4,7 +4,6 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Write;
-import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.log.LogWriter;
@@ -18,19 +17,12 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
  * Discards, through the log, the large cached results of idle clients while memory is short. Only a client's next write
  * acknowledges its results, so those of a client that has died would stay forever. The client remains registered, and a
  * result stays until its request has timed out. Timeouts above the idle interval are logged for later primaries.
- * Only {@link #discardSurplusResults} disregards the timeouts.
  */
 public final class ResultEvictor {
     /** The interval between checks, on the serving clock. A client without a new request in one interval is idle. */
     private static final long INTERVAL_MILLIS = 15_000;
 
     private static final int MIN_RESULT_BYTES = 1024;
-
-    /** By how much the results may grow while a member is beyond the margin of its reserve. */
-    private static final int MAX_RESULT_GROWTH_BYTES = 64 * 1024;
-
-    private static final int MIN_CLIENT_COUNT = 256;
-    private static final long LAST_REQUEST_NUMBER = Long.MAX_VALUE - 1;
 
     private final ServiceContext context;
     private final NamespaceState state;
@@ -42,23 +34,12 @@ public final class ResultEvictor {
     private final Long2LongMap deadlineMillisByClientId = new Long2LongOpenHashMap(0);
 
     private long lastCheckMillis;
-    private int admittedClientCount;
-    private long lastEvictedClientId;
-
-    /** The size of the results when all members were last within the margin of their reserves. */
-    private long admittedResultBytes;
-
-    // The last surplus result whose removal was logged.
-    private long lastDiscardedClientId;
-    private long lastDiscardedNumber;
 
     public ResultEvictor(ServiceContext context, NamespaceState state, ServingClock clock, LogWriter log) {
         this.context = context;
         this.state = state;
         this.clock = clock;
         this.log = log;
-        this.admittedClientCount = state.clients.getClientCount();
-        this.admittedResultBytes = state.clients.getResultBytes();
     }
 
     /** Keeps the results of a client for as long as it may retry a write that has {@code timeoutMillis} left. */
@@ -80,85 +61,17 @@ public final class ResultEvictor {
                 : 0;
     }
 
-    public void tick() {
-        evictSurplusClients();
-        discardSurplusResults();
-        discardIdleResults();
-    }
-
-    public long getTickDelayMillis() {
-        long resultBytes = state.clients.getResultBytes();
-        if (state.clients.getClientCount() > Math.max(MIN_CLIENT_COUNT, admittedClientCount)
-                || resultBytes > admittedResultBytes + MAX_RESULT_GROWTH_BYTES) {
-            return 0;
-        }
-        return resultBytes < MIN_RESULT_BYTES && deadlineMillisByClientId.isEmpty() && nextNumbersByClientId.isEmpty()
-                ? Long.MAX_VALUE
-                : lastCheckMillis + INTERVAL_MILLIS - clock.getElapsedMillis();
-    }
-
-    /** A deletion needs a registration, so none is refused. Beyond the reserve, each displaces the least recent client. */
-    private void evictSurplusClients() {
-        int surplusCount = state.clients.getClientCount() - Math.max(MIN_CLIENT_COUNT, admittedClientCount);
-        if (surplusCount <= 0
-                || context.checkCapacity(HeapSizes.CLIENT_BYTES, true).hasCapacity()) {
-            admittedClientCount = state.clients.getClientCount();
-        } else if (!state.clients.hasClient(lastEvictedClientId)) {
-            for (long clientId : state.clients.findLeastRecentClientIds(surplusCount)) {
-                if (submitWrite(clientId, LAST_REQUEST_NUMBER, LAST_REQUEST_NUMBER)) {
-                    lastEvictedClientId = clientId;
-                }
-            }
-        }
-    }
-
-    /**
-     * Deletions, overwrites and refusals have results too, and pass any admission. Beyond the margin of the reserve they
-     * displace the results of the least recent clients, as at the client table's own limit.
-     */
-    private void discardSurplusResults() {
-        if (WriteAdmission.isWithinResultMargin(context)) {
-            admittedResultBytes = state.clients.getResultBytes();
-        }
-        long surplusBytes = state.clients.getResultBytes() - admittedResultBytes - MAX_RESULT_GROWTH_BYTES;
-        if (surplusBytes <= 0 || state.clients.hasResult(lastDiscardedClientId, lastDiscardedNumber)) {
-            return;
-        }
-        Long2LongMap nextNumbers = state.clients.findClientsWithResults(MIN_RESULT_BYTES);
-        if (nextNumbers.isEmpty()) {
-            nextNumbers = state.clients.findClientsWithResults(0);
-        }
-        for (Long2LongMap.Entry client : nextNumbers.long2LongEntrySet()) {
-            if (surplusBytes <= 0 || !discardResults(client.getLongKey(), client.getLongValue())) {
-                return;
-            }
-            lastDiscardedClientId = client.getLongKey();
-            lastDiscardedNumber = client.getLongValue() - 1;
-            surplusBytes -= state.clients.getResultBytes(client.getLongKey());
-        }
-    }
-
-    /**
-     * Logs the removal of a client's cached results. Below {@link FeatureLevel#LOGGED_CLIENT_TIMEOUTS} it unregisters
-     * the client, because only that executes identically on all releases.
-     */
-    private boolean discardResults(long clientId, long nextNumber) {
-        return state.hasFeatureLevel(FeatureLevel.LOGGED_CLIENT_TIMEOUTS)
-                ? submitWrite(clientId, nextNumber - 1, nextNumber)
-                : submitWrite(clientId, LAST_REQUEST_NUMBER, LAST_REQUEST_NUMBER);
-    }
-
-    /** Discards the results below {@code lowestPendingNumber}. If {@code number} is not below it, also unregisters the client. */
-    private boolean submitWrite(long clientId, long number, long lowestPendingNumber) {
-        return log.submit(LogEntry.newBuilder()
+    /** Logs the removal of the cached results below {@code nextNumber}. The command never executes, as its number is below that. */
+    private void discardResults(long clientId, long nextNumber) {
+        log.submit(LogEntry.newBuilder()
                 .setWrite(Write.newBuilder()
                         .setClientId(clientId)
-                        .setRequestNumber(number)
-                        .setLowestPendingNumber(lowestPendingNumber)
+                        .setRequestNumber(nextNumber - 1)
+                        .setLowestPendingNumber(nextNumber)
                         .setCommand(Command.newBuilder().setUnregisterClient(Empty.getDefaultInstance()))));
     }
 
-    private void discardIdleResults() {
+    public void tick() {
         if (!state.hasFeatureLevel(FeatureLevel.LOGGED_CLIENT_TIMEOUTS)
                 || clock.getElapsedMillis() - lastCheckMillis < INTERVAL_MILLIS) {
             return;
@@ -182,10 +95,18 @@ public final class ResultEvictor {
         }
     }
 
+    public long getTickDelayMillis() {
+        return state.clients.getResultBytes() < MIN_RESULT_BYTES
+                        && deadlineMillisByClientId.isEmpty()
+                        && nextNumbersByClientId.isEmpty()
+                ? Long.MAX_VALUE
+                : lastCheckMillis + INTERVAL_MILLIS - clock.getElapsedMillis();
+    }
+
     /** At its own limit the client table would evict whole clients, also those without results. */
     private boolean isMemoryShort() {
         long resultBytes = state.clients.getResultBytes();
         return resultBytes > state.settings.getMaxCachedResultBytes() / 2
-                || !context.checkCapacity(resultBytes, false).hasCapacity();
+                || context.getMemoryReserver().isMemoryShort(resultBytes);
     }
 }

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.clients;
 
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.format.ClientState;
 import io.viewstamp.statemachine.format.Settings;
@@ -9,12 +10,14 @@ import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes each numbered request of a client once and in order, and keeps its result for retries. */
 public final class ClientTable {
+    /** {@link #freeBytes} keeps this many clients registered. */
+    private static final int MIN_CLIENT_COUNT = 256;
 
     /** The least recently active client first. */
     private final Long2ObjectLinkedOpenHashMap<ClientEntry> clients = new Long2ObjectLinkedOpenHashMap<>();
@@ -37,16 +40,6 @@ public final class ClientTable {
         return resultBytes;
     }
 
-    public long getResultBytes(long clientId) {
-        ClientEntry client = clients.get(clientId);
-        return client == null ? 0 : client.getResultBytes();
-    }
-
-    public boolean hasResult(long clientId, long number) {
-        ClientEntry client = clients.get(clientId);
-        return client != null && number >= client.getFirstResultNumber() && number < client.nextRequestNumber;
-    }
-
     /** Returns the next request number of each client whose results exceed {@code minBytes}, by client id. */
     public Long2LongMap findClientsWithResults(long minBytes) {
         Long2LongMap nextNumbers = new Long2LongLinkedOpenHashMap();
@@ -58,8 +51,23 @@ public final class ClientTable {
         return nextNumbers;
     }
 
-    public List<Long> findLeastRecentClientIds(int count) {
-        return clients.keySet().longStream().limit(count).boxed().toList();
+    public long estimateHeapBytes() {
+        return (long) clients.size() * HeapSizes.CLIENT_BYTES + resultBytes;
+    }
+
+    /** Frees up to about {@code bytes} of registrations and results, beginning with the least recently active client. */
+    public void freeBytes(long bytes) {
+        long targetBytes = estimateHeapBytes() - bytes;
+        while (estimateHeapBytes() > targetBytes && clients.size() > MIN_CLIENT_COUNT) {
+            unregister(clients.firstLongKey());
+        }
+        for (Iterator<ClientEntry> iterator = clients.values().iterator();
+                estimateHeapBytes() > targetBytes && iterator.hasNext(); ) {
+            ClientEntry client = iterator.next();
+            while (estimateHeapBytes() > targetBytes && client.getResultBytes() > 0) {
+                discardFirstResult(client);
+            }
+        }
     }
 
     public boolean hasClient(long clientId) {

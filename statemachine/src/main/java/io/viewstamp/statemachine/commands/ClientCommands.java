@@ -2,14 +2,12 @@ package io.viewstamp.statemachine.commands;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
-import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.HeapSizes;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
-import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.EnumSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The registration of clients in the client table. A deletion needs one, so it is never refused for its growth. */
 final class ClientCommands implements CommandHandler {
@@ -27,6 +25,7 @@ final class ClientCommands implements CommandHandler {
         switch (command.getBodyCase()) {
             case REGISTER_CLIENT -> {
                 state.clients.register(execution.getOpNumber(), state.settings);
+                state.allocationLimit.displaceClients(HeapSizes.CLIENT_BYTES);
                 result.setClientId(execution.getOpNumber());
             }
             case UNREGISTER_CLIENT ->
@@ -36,12 +35,7 @@ final class ClientCommands implements CommandHandler {
     }
 
     @Override
-    public void addCost(Command command, GrowthEstimator estimator, WriteCost cost) {
-        cost.addStateBytes(command.hasRegisterClient() ? HeapSizes.CLIENT_BYTES : 0);
-    }
-
-    @Override
-    public @Nullable DeletionStep findDeletionStep(Command command, GrowthEstimator estimator) {
-        return command.hasRegisterClient() ? DeletionStep.CLIENT_REGISTRATION : null;
+    public WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        return command.hasRegisterClient() ? WritePriority.RELEASE : WritePriority.COORDINATION;
     }
 }

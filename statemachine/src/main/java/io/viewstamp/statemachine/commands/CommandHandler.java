@@ -2,14 +2,13 @@ package io.viewstamp.statemachine.commands;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
-import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.namespace.SettingsVersion;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The validation, cost and execution of one family of commands. Handlers have no state. The level that a command needs
@@ -52,34 +51,32 @@ public interface CommandHandler {
     /** Adds the parts of {@code result} that depend on the grants which follow a successful execution. */
     default void completeResult(Command command, NamespaceState state, CommandResult.Builder result) {}
 
-    /** Returns the heap bytes that {@code command} may add to the state. With 0, no lack of memory for state refuses it. */
-    default long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+    /**
+     * Returns the heap bytes that {@code command} may add to the state. Execution refuses the command unless they fit into
+     * the allocation, so the result must depend on replicated state only. Commands of keys return 0: they check their actual
+     * growth, which they can roll back.
+     */
+    default long estimateGrowth(Command command, GrowthEstimator estimator) {
         return 0;
     }
 
     /** Adds the memory and the work of the execution to {@code cost}. */
     default void addCost(Command command, GrowthEstimator estimator, WriteCost cost) {
-        cost.addStateBytes(estimateGrowth(command, estimator, false));
+        cost.addGrowthBytes(estimateGrowth(command, estimator));
     }
 
-    /** For a command with growth: returns false if that growth consists only of its cached result. */
+    /** Returns true if {@code command} is to be refused on a full node whose group is too old for allocations. */
     default boolean enlargesState(Command command, GrowthEstimator estimator) {
-        return true;
+        return estimateGrowth(command, estimator) > 0;
     }
 
-    /** Returns true if {@code command} precedes bulk writes: a deletion, or a command of a session, election or lock. */
-    default boolean isHighPriority(Command command) {
-        return true;
+    default WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        return WritePriority.COORDINATION;
     }
 
-    /** Returns true if the {@code addedBytes} of {@code command} may come from the memory reserved for coordination. */
-    default boolean mayUseReserve(Command command, GrowthEstimator estimator, long addedBytes) {
+    /** Returns true if the growth by {@code command} may come from the memory that is reserved for coordination. */
+    default boolean mayUseReserve(Command command) {
         return true;
-    }
-
-    /** Returns null unless a client needs {@code command} to delete keys. */
-    default @Nullable DeletionStep findDeletionStep(Command command, GrowthEstimator estimator) {
-        return null;
     }
 
     static IllegalStateException newForeignCommandException(Command command) {

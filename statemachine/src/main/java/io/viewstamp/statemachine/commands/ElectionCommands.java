@@ -7,6 +7,8 @@ import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.statemachine.HeapSizes;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -67,15 +69,20 @@ final class ElectionCommands implements CommandHandler {
     }
 
     @Override
-    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+    public long estimateGrowth(Command command, GrowthEstimator estimator) {
         return switch (command.getBodyCase()) {
             case CAMPAIGN -> {
                 CampaignRequest request = command.getCampaign();
-                yield estimator.estimateElections(
+                yield HeapSizes.estimateElections(
                         ElectionBudget.getEntryBytes(request.getElection(), request.getValue()), 1, 0);
             }
             case PROCLAIM -> command.getSerializedSize();
             default -> 0;
         };
+    }
+
+    @Override
+    public WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        return command.hasResign() ? WritePriority.RELEASE : WritePriority.COORDINATION;
     }
 }

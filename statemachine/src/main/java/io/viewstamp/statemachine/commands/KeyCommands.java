@@ -14,20 +14,20 @@ import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.TxnRequest;
-import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.cost.WriteCost;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.keys.ResponseLimit;
+import io.viewstamp.statemachine.namespace.AllocationLimit;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Puts, deletions, transactions and compactions. */
 final class KeyCommands implements CommandHandler {
-    /** Ephemeral keys up to this size count as an election, because etcd's locks and elections consist of them. */
-    private static final int MAX_LOCK_BYTES = 2048;
 
     @Override
     public Set<Command.BodyCase> getCommands() {
@@ -75,6 +75,14 @@ final class KeyCommands implements CommandHandler {
             case COMPACT -> compactHistory(state, command.getCompact().getRevision());
             default -> throw CommandHandler.newForeignCommandException(command);
         }
+        LogEntry entry = execution.getEntry();
+        if (!state.isSuspended() && !entry.getBypassesAllocation()) {
+            int resultBytes = result.getPut().getSerializedSize()
+                    + result.getDeleteRange().getSerializedSize()
+                    + result.getTxn().getSerializedSize();
+            state.allocationLimit.checkKeyChanges(
+                    hasEphemeralPut(command), entry.getWrite().getClientId() == 0 ? 0 : resultBytes);
+        }
     }
 
     /** Only a client's compaction moves the start of the deletion summary, which therefore tells it from an automatic one. */
@@ -86,15 +94,7 @@ final class KeyCommands implements CommandHandler {
             state.keys.compact(revision);
         }
         state.keys.deletions.discardBefore(revision);
-    }
-
-    @Override
-    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
-        return switch (command.getBodyCase()) {
-            case PUT -> estimator.estimateGrowth(command.getPut(), subtractReplaced);
-            case TXN -> estimator.estimateGrowth(command.getTxn(), subtractReplaced);
-            default -> 0;
-        };
+        state.keys.listedRevisions.clear();
     }
 
     @Override
@@ -107,21 +107,46 @@ final class KeyCommands implements CommandHandler {
         }
     }
 
+    /** A read counts too, because its result is cached and its size is unknown. */
     @Override
     public boolean enlargesState(Command command, GrowthEstimator estimator) {
-        return containsPut(command, put -> estimator.estimateRecordGrowth(put, true) > 0);
+        return containsPut(command, put -> put.getReturnPrevious() || estimator.enlargesRecord(put))
+                || containsOperation(
+                        command.getTxn(),
+                        operation -> operation.hasRange()
+                                && !operation.getRange().getCountOnly()
+                                && !operation.getRange().getKeysOnly());
     }
 
     @Override
-    public boolean isHighPriority(Command command) {
-        return !containsPut(command, put -> put.getSessionId() == 0);
+    public WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        if (containsPut(command, put -> put.getSessionId() == 0)) {
+            return WritePriority.BULK;
+        }
+        return releasesKeys(command, estimator) ? WritePriority.RELEASE : WritePriority.COORDINATION;
+    }
+
+    /** Returns true if {@code command} certainly deletes a key, or attempts to delete an ephemeral one, such as a lock. */
+    private static boolean releasesKeys(Command command, GrowthEstimator estimator) {
+        if (command.hasDeleteRange()) {
+            return estimator.findDeletedRecord(command.getDeleteRange()) != null;
+        }
+        TxnRequest txn = command.getTxn();
+        boolean isUnconditional = txn.getComparesList().stream().allMatch(Compare::getIsGuard);
+        return !containsOperation(txn, TxnOperations::storesValue)
+                && txn.getSuccessList().stream()
+                        .filter(TxnOperation::hasDeleteRange)
+                        .map(operation -> estimator.findDeletedRecord(operation.getDeleteRange()))
+                        .anyMatch(record -> record != null && (isUnconditional || Records.getSessionId(record) != 0));
     }
 
     @Override
-    public boolean mayUseReserve(Command command, GrowthEstimator estimator, long addedBytes) {
-        return addedBytes <= MAX_LOCK_BYTES
-                && !containsPut(
-                        command, put -> put.getSessionId() == 0 && estimator.estimateRecordGrowth(put, true) > 0);
+    public boolean mayUseReserve(Command command) {
+        return hasEphemeralPut(command) && command.getSerializedSize() <= AllocationLimit.MAX_LOCK_BYTES;
+    }
+
+    private static boolean hasEphemeralPut(Command command) {
+        return containsPut(command, put -> put.getSessionId() != 0);
     }
 
     private static boolean containsPut(Command command, Predicate<PutRequest> condition) {
@@ -132,24 +157,5 @@ final class KeyCommands implements CommandHandler {
                                 command.getTxn(),
                                 operation -> TxnOperations.storesValue(operation)
                                         && condition.test(TxnOperations.getLargestPut(operation)));
-    }
-
-    @Override
-    public @Nullable DeletionStep findDeletionStep(Command command, GrowthEstimator estimator) {
-        if (command.hasDeleteRange()) {
-            return estimator.isLargeDeletion(command.getDeleteRange())
-                    ? DeletionStep.LARGE_DELETION
-                    : DeletionStep.SMALL_DELETION;
-        }
-        TxnRequest txn = command.getTxn();
-        if (!containsOperation(txn, TxnOperation::hasDeleteRange)
-                || containsOperation(txn, TxnOperations::storesValue)) {
-            return null;
-        }
-        boolean isLarge = txn.getComparesList().stream().allMatch(Compare::getIsGuard)
-                && txn.getSuccessList().stream()
-                        .anyMatch(operation ->
-                                operation.hasDeleteRange() && estimator.isLargeDeletion(operation.getDeleteRange()));
-        return isLarge ? DeletionStep.LARGE_DELETION : DeletionStep.SMALL_DELETION;
     }
 }

@@ -13,8 +13,10 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.Settings;
@@ -98,17 +100,23 @@ final class LifecycleCommands implements CommandHandler {
     }
 
     @Override
-    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
-        return command.hasImportKeys() ? command.getSerializedSize() : 0;
+    public long estimateGrowth(Command command, GrowthEstimator estimator) {
+        return command.getImportKeys().getKeyValuesList().stream()
+                .mapToLong(imported -> HeapSizes.estimateRecord(
+                        Records.HEADER_BYTES
+                                + imported.getKey().size()
+                                + imported.getValue().size(),
+                        false))
+                .sum();
     }
 
     @Override
-    public boolean isHighPriority(Command command) {
-        return !command.hasImportKeys();
+    public WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        return command.hasImportKeys() ? WritePriority.BULK : WritePriority.RELEASE;
     }
 
     @Override
-    public boolean mayUseReserve(Command command, GrowthEstimator estimator, long addedBytes) {
+    public boolean mayUseReserve(Command command) {
         return !command.hasImportKeys();
     }
 

@@ -12,10 +12,12 @@ import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.keys.Records;
+import io.viewstamp.statemachine.namespace.AllocationLimit;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.work.WorkBudget;
@@ -27,13 +29,18 @@ import org.jspecify.annotations.Nullable;
 public final class LogExecutor {
     private final NamespaceState state;
     private final EntryExecution execution;
+    private final GrowthEstimator estimator;
+    private boolean isFirstStep;
 
     /** The failure of an entry whose rollback needs another step. */
     private @Nullable Response rollbackResponse;
 
+    private AllocationLimit.@Nullable Shortfall rollbackShortfall;
+
     public LogExecutor(NamespaceState state) {
         this.state = state;
         this.execution = new EntryExecution(state);
+        this.estimator = new GrowthEstimator(state);
     }
 
     /**
@@ -48,7 +55,8 @@ public final class LogExecutor {
     }
 
     private Response applyEntry(long opNumber, LogEntry entry) {
-        if (!state.isSuspended()) {
+        isFirstStep = !state.isSuspended();
+        if (isFirstStep) {
             state.heapDiscount.updateLimit();
         }
         state.setSuspended(false);
@@ -70,6 +78,8 @@ public final class LogExecutor {
                 state.lockWait.adoptInferredWait();
             }
             commitRevision();
+        } else if (entry.hasAllocation()) {
+            state.allocationLimit.setAllocation(entry.getAllocation());
         } else if (state.isActive()) {
             applyInternalEntry(opNumber, entry);
             if (!state.isSuspended()) {
@@ -96,12 +106,23 @@ public final class LogExecutor {
         }
         Response result = executeKeyWrite(write);
         if (write.clientId() != 0 && result == null) {
+            long initialBytes = state.clients.getResultBytes();
             state.clients.addKeyWriteResult(
                     write.clientId(), state.keys.getRevision(), write.isConditional(), state.settings);
+            state.allocationLimit.displaceClients(state.clients.getResultBytes() - initialBytes);
         } else if (write.clientId() != 0 && result != null) {
-            state.clients.addResult(write.clientId(), result, state.settings);
+            cacheResult(write.clientId(), result);
         }
         return result;
+    }
+
+    /** A write with a shortfall keeps its request number for the next attempt. */
+    private void cacheResult(long clientId, Response result) {
+        if (state.effects.shortfall == null) {
+            long initialBytes = state.clients.getResultBytes();
+            state.clients.addResult(clientId, result, state.settings);
+            state.allocationLimit.displaceClients(state.clients.getResultBytes() - initialBytes);
+        }
     }
 
     private @Nullable Response executeKeyWrite(KeyWrite write) {
@@ -123,6 +144,8 @@ public final class LogExecutor {
             if (succeeds) {
                 checkQuota();
             }
+            int resultBytes = succeeds || previous == null || write.clientId() == 0 ? 0 : previous.length;
+            state.allocationLimit.checkKeyChanges(write.sessionId() != 0, resultBytes);
         } catch (RequestException exception) {
             state.keys.rollBack(new WorkBudget(Integer.MAX_VALUE));
             return toResponse(exception);
@@ -179,10 +202,11 @@ public final class LogExecutor {
             case ADVANCE_REVISION -> state.keys.commit(true);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > state.keys.getCompactRevision()) {
+                    state.keys.listedRevisions.beforeCompaction(entry.getCompactRevision());
                     state.keys.compact(entry.getCompactRevision());
                 }
             }
-            case WRITE, FEATURE_LEVEL, BODY_NOT_SET ->
+            case WRITE, FEATURE_LEVEL, ALLOCATION, BODY_NOT_SET ->
                 throw new IllegalStateException("the entry at opNumber=" + opNumber + " has no known body");
         }
     }
@@ -212,7 +236,7 @@ public final class LogExecutor {
         if (result == null) {
             result = executeAtomically(entry);
             if (!state.isSuspended()) {
-                state.clients.addResult(write.getClientId(), result, state.settings);
+                cacheResult(write.getClientId(), result);
             }
         }
         return result;
@@ -225,6 +249,7 @@ public final class LogExecutor {
         }
         Command command = entry.getWrite().getCommand();
         if (rollbackResponse != null) {
+            state.effects.shortfall = rollbackShortfall;
             return rollBack(rollbackResponse);
         }
         CommandHandler handler = CommandHandlers.getHandler(command);
@@ -236,6 +261,10 @@ public final class LogExecutor {
             if (command.hasExpectedSettingsVersion() && state.hasFeatureLevel(FeatureLevel.SETTINGS_VERSIONS)) {
                 state.settingsVersion.checkVersion(
                         command.getExpectedSettingsVersion(), handler.getCommutingKind(command));
+            }
+            if (isFirstStep && !entry.getBypassesAllocation() && state.allocationLimit.isLimited()) {
+                long addedBytes = handler.estimateGrowth(command, estimator);
+                state.allocationLimit.checkGrowth(addedBytes, handler.mayUseReserve(command));
             }
             handler.execute(command, execution, result);
             if (state.isSuspended()) {
@@ -278,6 +307,7 @@ public final class LogExecutor {
         execution.cancelTask();
         state.setSuspended(!state.keys.rollBack(execution.getBudget()));
         rollbackResponse = state.isSuspended() ? failure : null;
+        rollbackShortfall = state.effects.shortfall;
         return failure;
     }
 }

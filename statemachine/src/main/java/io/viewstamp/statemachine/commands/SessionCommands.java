@@ -10,6 +10,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.statemachine.HeapSizes;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -82,8 +83,13 @@ final class SessionCommands implements CommandHandler {
     }
 
     @Override
-    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+    public long estimateGrowth(Command command, GrowthEstimator estimator) {
         return (command.hasOpenSession() ? HeapSizes.SESSION_BYTES : 0L)
                 + (command.getOpenSession().getSecretHash().isEmpty() ? 0 : HeapSizes.SECRET_HASH_BYTES);
+    }
+
+    @Override
+    public WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        return command.hasOpenSession() ? WritePriority.COORDINATION : WritePriority.RELEASE;
     }
 }

@@ -9,8 +9,8 @@ import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
-import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -125,7 +125,7 @@ final class ShardCommands implements CommandHandler {
     }
 
     @Override
-    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+    public long estimateGrowth(Command command, GrowthEstimator estimator) {
         return switch (command.getBodyCase()) {
             case JOIN_SHARD_SET -> estimator.estimateGrowth(command.getJoinShardSet());
             case MANAGE_SHARD_SET -> estimator.estimateGrowth(command.getManageShardSet());
@@ -134,16 +134,9 @@ final class ShardCommands implements CommandHandler {
     }
 
     @Override
-    public void addCost(Command command, GrowthEstimator estimator, WriteCost cost) {
-        long growthBytes = estimateGrowth(command, estimator, false);
-        cost.addStateBytes(growthBytes);
-        if (command.hasJoinShardSet()) {
-            JoinShardSetRequest join = command.getJoinShardSet();
-            cost.setShardSetSize(
-                    join.getShardSet(), join.getShardCount(), join.getValue().size());
-        } else if (command.getManageShardSet().hasResize() && growthBytes > 0) {
-            ManageShardSetRequest request = command.getManageShardSet();
-            cost.setShardSetSize(request.getShardSet(), request.getResize(), 0);
-        }
+    public WritePriority getPriority(Command command, GrowthEstimator estimator) {
+        return command.hasJoinShardSet() || command.hasManageShardSet()
+                ? WritePriority.COORDINATION
+                : WritePriority.RELEASE;
     }
 }

@@ -1,6 +1,6 @@
 /**
  * Estimates of the memory and the work of writes that have not executed yet, entered through
- * {@link io.viewstamp.statemachine.cost.WriteCost}. No execution depends on them. Runs on the replica's event loop.
+ * {@link io.viewstamp.statemachine.cost.WriteCost}.  Runs on the replica's event loop.
  */
 @NullMarked
 package io.viewstamp.statemachine.cost;

@@ -61,10 +61,9 @@ public final class Compactor {
     /**
      * Logs a compaction if the history exceeds {@code limits}.
      *
-     * @param protectedRevision stays readable whatever the {@code limits}
      * @param mayAdvanceRevision the group's feature level has the entry {@code advance_revision}
      */
-    public void tick(HistoryLimits limits, long protectedRevision, boolean mayAdvanceRevision) {
+    public void tick(HistoryLimits limits, boolean mayAdvanceRevision) {
         unsampledPeakKeyBytes = Math.max(unsampledPeakKeyBytes, getKeyBytes());
         long elapsedMillis = clock.getElapsedMillis();
         boolean isSampleDue = elapsedMillis >= nextSampleElapsedMillis;
@@ -92,7 +91,7 @@ public final class Compactor {
             long addedBytes = limits.keepsDeletedKeys() ? Math.max(0, excessBytes - limits.pinnedBytes() / 2) : 0;
             targetRevision = Math.max(targetRevision, findCompactionTarget(limits.pinnedBytes(), addedBytes));
         }
-        targetRevision = Math.min(targetRevision, protectedRevision);
+
         if (targetRevision > keys.getRevision()) {
             targetRevision = keys.getRevision();
             if (mayAdvanceRevision) {

@@ -23,9 +23,11 @@ public final class KeyReader {
         }
     }
 
+    /** The reader then sees the current keys again. */
     public void close() {
         if (frozen != null) {
             keys.releaseSnapshot(frozen.tree());
+            frozen = null;
         }
     }
 
@@ -53,16 +55,28 @@ public final class KeyReader {
 
     /** Opens a view of {@code range} at {@code targetRevision}, or at {@link #getRevision} if that is 0. */
     RangeView openView(KeyRange range, long targetRevision, boolean descending) {
-        PastRecords pastRecords = null;
-        if (targetRevision != 0) {
-            KeyStore.checkNotFuture(targetRevision, frozen == null ? keys.getRevision() : frozen.revision());
-            keys.checkReadable(targetRevision);
-            oldestReadRevision = Math.min(oldestReadRevision, targetRevision);
-            byte[] current = range.isSingleKey ? getTree().get(range.start) : null;
-            if (current == null || Records.getModRevision(current) > targetRevision) {
-                pastRecords = new PastRecords(keys, range, targetRevision, getEndSequence(), descending);
-            }
+        if (targetRevision == 0) {
+            return new RangeView(this, range, descending, null, null);
         }
-        return new RangeView(this, range, descending, pastRecords);
+        KeyStore.checkNotFuture(targetRevision, frozen == null ? keys.getRevision() : frozen.revision());
+        oldestReadRevision = Math.min(oldestReadRevision, targetRevision);
+        boolean isListed = isListedRevision(targetRevision) && keys.getCompactRevision() <= getRevision();
+        long baseRevision = isListed ? keys.getCompactRevision() : targetRevision;
+        keys.checkReadable(baseRevision);
+        byte[] current = range.isSingleKey ? getTree().get(range.start) : null;
+        PastRecords pastRecords = current == null || Records.getModRevision(current) > baseRevision
+                ? new PastRecords(keys, range, baseRevision, getEndSequence(), descending)
+                : null;
+        return new RangeView(
+                this,
+                range,
+                descending,
+                pastRecords,
+                isListed ? keys.listedRevisions.openOverlay(range, targetRevision, descending) : null);
+    }
+
+    /** Returns true for a compacted revision that only this replica keeps. Execution must not depend on those. */
+    boolean isListedRevision(long revision) {
+        return !equals(keys.liveReader) && keys.listedRevisions.containsRevision(revision);
     }
 }

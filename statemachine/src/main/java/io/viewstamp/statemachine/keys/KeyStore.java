@@ -27,7 +27,7 @@ public final class KeyStore {
     public final History history = new History(tree);
     public final DeletionSummary deletions = new DeletionSummary();
     public final QueueIndex queues = new QueueIndex(tree);
-    public final RecordSizes sizes = new RecordSizes();
+    public final ListedRevisions listedRevisions = new ListedRevisions(this);
     final HistoryIndex historyIndex = new HistoryIndex(history);
 
     /** Reads the current keys with their pending changes. {@link KeyReader#freeze} must not be called on it. */
@@ -97,6 +97,11 @@ public final class KeyStore {
     /** Returns the heap of the records, including what pending changes have freed, because a rollback needs it again. */
     public long getHeapBytes() {
         return pendingChangeCount == 0 ? heapBytes : Math.max(heapBytes, committedHeapBytes);
+    }
+
+    /** Returns by how much the pending changes enlarge the heap of the records; negative if they free some. */
+    public long getPendingGrowthBytes() {
+        return pendingChangeCount == 0 ? 0 : heapBytes - committedHeapBytes;
     }
 
     /** Returns the heap of the history, less that of the pending deletions which {@link #getHeapBytes} includes. */
@@ -207,7 +212,7 @@ public final class KeyStore {
     private void updateIndexes(byte @Nullable [] removed, byte @Nullable [] added) {
         if (removed != null) {
             storedBytes -= removed.length;
-            sizes.countRecord(removed, -1);
+
             heapBytes -= Records.estimateHeapBytes(removed);
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
@@ -222,7 +227,7 @@ public final class KeyStore {
         }
         if (added != null) {
             storedBytes += added.length;
-            sizes.countRecord(added, 1);
+
             heapBytes += Records.estimateHeapBytes(added);
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,51 +32,22 @@ public final class QueueIndex {
     /** The ephemeral records by their key up to and including its last slash. */
     private final Map<ByteString, NavigableSet<byte[]>> queuesByPrefix = new HashMap<>();
 
-    /** Has the same keys as {@link #queuesByPrefix}. */
-    private final Map<ByteString, RecordSizes> sizesByPrefix = new HashMap<>();
-
-    /** An estimate has no {@code WorkBudget}, so estimates scan only one range between two executed queue reads. */
-    private boolean mayScanForEstimate = true;
-
     QueueIndex(KeyTree tree) {
         this.tree = tree;
     }
 
     void addEphemeralRecord(byte[] record) {
         NavigableSet<byte[]> queue = findQueue(record);
-        if (queue != null && queue.add(record)) {
-            getSizes(getPrefix(record)).countRecord(record, 1);
+        if (queue != null) {
+            queue.add(record);
         }
     }
 
     void removeEphemeralRecord(byte[] record) {
         NavigableSet<byte[]> queue = findQueue(record);
-        if (queue != null && queue.remove(record)) {
-            ByteString prefix = getPrefix(record);
-            getSizes(prefix).countRecord(record, -1);
-            if (queue.size() < MIN_QUEUE_LENGTH / 2) {
-                queuesByPrefix.remove(prefix);
-                sizesByPrefix.remove(prefix);
-            }
+        if (queue != null && queue.remove(record) && queue.size() < MIN_QUEUE_LENGTH / 2) {
+            queuesByPrefix.remove(getPrefix(record));
         }
-    }
-
-    private RecordSizes getSizes(ByteString prefix) {
-        return Objects.requireNonNull(sizesByPrefix.get(prefix));
-    }
-
-    /** Returns the lengths of the current records in the range of {@code request}, or null unless that has an index. */
-    public @Nullable RecordSizes findSizes(RangeRequest request) {
-        if (!isQueueRead(request)) {
-            return null;
-        }
-        if (!queuesByPrefix.containsKey(request.getKey())) {
-            if (!mayScanForEstimate) {
-                return null;
-            }
-            mayScanForEstimate = false;
-        }
-        return indexQueue(request) != null ? getSizes(request.getKey()) : null;
     }
 
     private @Nullable NavigableSet<byte[]> findQueue(byte[] record) {
@@ -90,7 +60,7 @@ public final class QueueIndex {
         if (!isQueueRead(request)) {
             return null;
         }
-        mayScanForEstimate = true;
+
         NavigableSet<byte[]> queue = indexQueue(request);
         if (queue == null) {
             return null;
@@ -152,11 +122,7 @@ public final class QueueIndex {
                                 && getPrefix(record).size() == prefix.size())) {
             NavigableSet<byte[]> built = new TreeSet<>(CREATION_ORDER);
             tree.scan(range, false, built::add);
-            RecordSizes sizes = new RecordSizes();
-            built.forEach(record -> sizes.countRecord(record, 1));
-            ByteString copiedPrefix = ByteString.copyFrom(range.start);
-            queuesByPrefix.put(copiedPrefix, built);
-            sizesByPrefix.put(copiedPrefix, sizes);
+            queuesByPrefix.put(ByteString.copyFrom(range.start), built);
         }
         NavigableSet<byte[]> queue = queuesByPrefix.get(prefix);
         return queue != null && queue.size() == recordCount ? queue : null;

@@ -9,9 +9,16 @@ final class RangeView {
     private final KeyRange range;
     private final KeyTree.Cursor currentRecords;
     private final @Nullable PastRecords pastRecords;
+    private final ListedRevisions.@Nullable Overlay overlay;
     private byte @Nullable [] nextCurrentRecord;
 
-    RangeView(KeyReader reader, KeyRange range, boolean descending, @Nullable PastRecords pastRecords) {
+    RangeView(
+            KeyReader reader,
+            KeyRange range,
+            boolean descending,
+            @Nullable PastRecords pastRecords,
+            ListedRevisions.@Nullable Overlay overlay) {
+        this.overlay = overlay;
         this.reader = reader;
         this.range = range;
         this.pastRecords = pastRecords;
@@ -21,15 +28,24 @@ final class RangeView {
 
     /** Must have returned true in the same step before another method is called. */
     boolean prepare(WorkBudget budget) {
+        if (overlay != null) {
+            overlay.checkCurrent();
+        }
         return pastRecords == null || pastRecords.prepare(budget);
     }
 
     int countRecords() {
-        return reader.getTree().countRecords(range) + (pastRecords == null ? 0 : pastRecords.getCountCorrection());
+        return reader.getTree().countRecords(range)
+                + (pastRecords == null ? 0 : pastRecords.getCountCorrection())
+                + (overlay == null ? 0 : overlay.getCountCorrection());
     }
 
     /** Returns the next record, or null at the end. To bound its work, a call may return a tombstone to be ignored. */
     byte @Nullable [] pollRecord() {
+        return overlay == null ? pollReadableRecord() : overlay.pollRecord(this::pollReadableRecord);
+    }
+
+    private byte @Nullable [] pollReadableRecord() {
         byte[] record = nextCurrentRecord;
         if (pastRecords != null && pastRecords.hasRecord()) {
             int order = record == null ? -1 : pastRecords.compareNextKey(record);

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /**
  * Accounts for the state from before feature level 3 as release 0.2.0 did. {@link HeapSizes} charges up to three times as
  * much, so an upgraded node would otherwise have no capacity to catch up with the state that it already holds. From that
- * level on the discount only shrinks, so new state counts in full. No execution depends on it.
+ * level on the discount only shrinks, so new state counts in full.
  */
 public final class HeapDiscount {
     // The differences between the estimates of HeapSizes and those of release 0.2.0.

@@ -20,7 +20,11 @@ public final class Effects {
 
     public @Nullable HoldLimit holdLimit;
 
+    /** Set if the write has not executed, and its client must repeat it after the allocation has grown. */
+    public AllocationLimit.@Nullable Shortfall shortfall;
+
     public void clear() {
+        shortfall = null;
         holdLimit = null;
         keyChangeCount = 0;
         grants.clear();

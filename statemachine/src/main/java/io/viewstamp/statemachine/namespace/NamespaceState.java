@@ -36,6 +36,7 @@ public final class NamespaceState implements FeatureLevelSource {
     public final ShardSets shardSets = new ShardSets(
             this, effects.grants, elections, LevelOneShardSet::new, ComputedAssignment.createFactory(this));
     public final ClientTable clients = new ClientTable();
+    public final AllocationLimit allocationLimit = new AllocationLimit(this);
     public final LockDelays lockDelays = new LockDelays(this, keys, sessions, elections);
     public final LockWait lockWait = new LockWait(this);
     public final HeapDiscount heapDiscount = new HeapDiscount(this, this::estimateHeapDiscount);
@@ -176,8 +177,7 @@ public final class NamespaceState implements FeatureLevelSource {
                 + acquisitions.estimateHeapBytes()
                 + HeapSizes.estimateElections(
                         elections.getStoredBytes(), elections.getElectionCount(), shardSets.getShardSetCount())
-                + (long) clients.getClientCount() * HeapSizes.CLIENT_BYTES
-                + clients.getResultBytes()
+                + clients.estimateHeapBytes()
                 - heapDiscount.getBytes();
     }
 

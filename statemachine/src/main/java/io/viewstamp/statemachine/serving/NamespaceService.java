@@ -7,6 +7,7 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
+import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
@@ -15,18 +16,17 @@ import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.Snapshot;
-import io.viewstamp.statemachine.admission.WriteAdmission;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.commands.LogExecutor;
-import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.KeyDifferences;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.KeyTree;
+import io.viewstamp.statemachine.keys.ListedRevisions;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -37,14 +37,17 @@ import io.viewstamp.statemachine.work.WorkBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.function.LongPredicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A namespace: the replicated {@link NamespaceState} and, while this replica serves, a {@link WriteProcessor}. */
 public final class NamespaceService implements GroupService {
+    private static final long LIST_EXPIRY_INTERVAL_MILLIS = 1000;
+
     private final ServiceContext context;
     private final NamespaceOptions options;
     private final NamespaceState state;
@@ -70,6 +73,17 @@ public final class NamespaceService implements GroupService {
         this.pins = new HistoryPins(context, options);
         this.applyQueue = new ApplyQueue(context);
         this.renewalRecord = new RenewalRecord(context, state.sessions, state);
+        state.keys.listedRevisions.setReaders(new ListedRevisions.Readers() {
+            @Override
+            public NavigableSet<Long> getListedRevisions() {
+                return pins.getListedRevisions();
+            }
+
+            @Override
+            public long getMaxBytes() {
+                return context.getHistoryLimits().pinnedBytes();
+            }
+        });
     }
 
     /** Returns an empty namespace, which serves clients after an {@code activate} command. */
@@ -106,9 +120,14 @@ public final class NamespaceService implements GroupService {
                 context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasCapacity)));
     }
 
-    /** Calls {@code hasCapacity} as {@link #restore} would, but builds no state. */
-    public static void measureSnapshot(InputStream input, LongPredicate hasCapacity) throws IOException {
-        NamespaceSnapshot.measureState(input, new SnapshotMeter(hasCapacity));
+    /** Returns the last heap estimate that {@link #restore} would check, but builds no state. */
+    public static long measureSnapshot(InputStream input) throws IOException {
+        long[] heapBytes = {0};
+        NamespaceSnapshot.measureState(input, new SnapshotMeter(bytes -> {
+            heapBytes[0] = bytes;
+            return true;
+        }));
+        return heapBytes[0];
     }
 
     @Override
@@ -137,6 +156,7 @@ public final class NamespaceService implements GroupService {
         // Reads and the loading of a snapshot charge replayCost too, but a replay does not repeat them.
         long initialRecordCount = state.replayCost.getRecordCount();
         int initialLevel = state.featureLevel;
+        long initialCompactRevision = state.keys.getCompactRevision();
         if (primary == null) {
             applyAsBackup(opNumber, command, budget);
         } else {
@@ -146,13 +166,19 @@ public final class NamespaceService implements GroupService {
         if (reads != null) {
             reads.afterApplyStep();
         }
-        pins.removePinsBefore(state.keys.getCompactRevision());
+        if (state.keys.getCompactRevision() != initialCompactRevision) {
+            removeCompactedPins();
+        }
         if (state.featureLevel != initialLevel) {
             // The renewals of a lower level may have had no notes.
             renewalRecord.restart();
         }
         updateLocalTimers();
         return !state.isSuspended();
+    }
+
+    private void removeCompactedPins() {
+        pins.removePinsBefore(state.keys.getCompactRevision(), state.keys.listedRevisions::containsRevision);
     }
 
     /** Applies the effects of the last entry to the timers that each replica keeps on its own clock. */
@@ -298,6 +324,8 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public void tick() {
+        state.keys.listedRevisions.removeUnlistedRevisions();
+        removeCompactedPins();
         if (primary != null) {
             primary.tick();
         }
@@ -308,17 +336,33 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public long getTickDelayMillis() {
-        return Math.min(
+        long delayMillis = Math.min(
                 primary == null ? Long.MAX_VALUE : primary.getTickDelayMillis(),
                 reads == null ? Long.MAX_VALUE : reads.getTickDelayMillis());
+        return state.keys.listedRevisions.isEmpty() ? delayMillis : Math.min(delayMillis, LIST_EXPIRY_INTERVAL_MILLIS);
     }
 
     @Override
     public Snapshot takeSnapshot() {
+        return createSnapshot(true);
+    }
+
+    @Override
+    public Snapshot takeSnapshotFor(Collection<byte[]> commands) {
+        return createSnapshot(commands.stream().anyMatch(NamespaceService::readsHistory));
+    }
+
+    private static boolean readsHistory(byte[] command) {
+        return TxnOperations.containsOperation(
+                LogEntries.decode(command).getWrite().getCommand().getTxn(),
+                operation -> operation.getRange().getRevision() != 0);
+    }
+
+    private Snapshot createSnapshot(boolean includesHistory) {
         if (state.isSuspended()) {
             throw new IllegalStateException("takeSnapshot was called between the steps of an entry");
         }
-        return new NamespaceSnapshot(state);
+        return new NamespaceSnapshot(state, includesHistory);
     }
 
     @Override
@@ -337,8 +381,10 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
-    public ToLongFunction<byte[]> createCostEstimator() {
-        return new WriteAdmission(context, state, new WriteBacklog())::estimateLoggedCommand;
+    public long getAllocatedBytes() {
+        return state.allocationLimit.isLimited()
+                ? state.allocationLimit.getAllocation().getStateBytes()
+                : 0;
     }
 
     @Override
@@ -384,15 +430,7 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public long getHistoryBytes() {
-        return state.keys.getHistoryHeapBytes();
-    }
-
-    @Override
-    public long getListedHistoryBytes() {
-        long revision = pins.getOldestListingRevision();
-        return revision == HistoryPins.NO_REVISION || revision < state.keys.getCompactRevision()
-                ? 0
-                : state.keys.history.getBytesFrom(state.keys.history.findRevision(revision));
+        return state.keys.getHistoryHeapBytes() + state.keys.listedRevisions.getHeapBytes();
     }
 
     @Override

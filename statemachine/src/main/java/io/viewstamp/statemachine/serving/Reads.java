@@ -23,8 +23,7 @@ import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.statemachine.commands.Transaction;
 import io.viewstamp.statemachine.keys.KeyReader;
-import io.viewstamp.statemachine.keys.RangeRead;
-import io.viewstamp.statemachine.keys.ResponseLimit;
+import io.viewstamp.statemachine.keys.PageRead;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
@@ -243,7 +242,7 @@ final class Reads {
         }
         return switch (request.getBodyCase()) {
             case RANGE ->
-                new RangeRead(reader, request.getRange(), new ResponseLimit(state.settings)).mapResult(page -> {
+                new PageRead(reader, request.getRange(), state.settings).mapResult(page -> {
                     pins.onPageRead(request.getRange(), page);
                     return response.setRange(page);
                 });

@@ -13,11 +13,11 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
-import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.HistoryPins;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.admission.ResultEvictor;
 import io.viewstamp.statemachine.admission.WriteAdmission;
 import io.viewstamp.statemachine.codec.ClientRequest;
@@ -26,8 +26,6 @@ import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.commands.CommandHandlers;
 import io.viewstamp.statemachine.commands.LogExecutor;
 import io.viewstamp.statemachine.commands.PrimaryInputs;
-import io.viewstamp.statemachine.cost.WriteBacklog;
-import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.format.LogEntry;
@@ -50,7 +48,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
@@ -59,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteProcessor implements PrimaryInputs {
     private static final int MAX_UNCONFIRMED_REQUESTS = 131_072;
     private static final int PROBES_PER_TTL = 4;
+    private static final int MAX_HISTORY_GROWTH_BYTES = 2 << 20;
 
     private record UnconfirmedRequest(Request request, Caller caller) {}
 
@@ -68,7 +66,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final LogExecutor executor;
     private final ApplyQueue applyQueue;
     private final LogWriter log;
-    private final WriteBacklog backlog = new WriteBacklog();
+
     private final WriteAdmission admission;
     private final TicketTable tickets;
     private final ServingClock clock;
@@ -88,6 +86,10 @@ final class WriteProcessor implements PrimaryInputs {
 
     private long lastProbeMillis;
     private boolean isCompactorTickDue;
+
+    /** The history at the last tick of the compactor. */
+    private long compactedHistoryBytes;
+
     private boolean isStopped;
 
     WriteProcessor(
@@ -110,9 +112,9 @@ final class WriteProcessor implements PrimaryInputs {
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
         this.planScheduler = new PlanScheduler(context, state, log, sessionTimers);
-        this.admission = new WriteAdmission(context, state, backlog);
         this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
+        this.admission = new WriteAdmission(context, state, log, clock, upgrade::getLoggedLevel);
         this.lastProbeMillis = clock.getMillis();
     }
 
@@ -239,16 +241,11 @@ final class WriteProcessor implements PrimaryInputs {
         Failure ticketRefusal = tickets.admitWrite(decoded);
         if (decoded instanceof ClientRequest.Put put
                 && ticketRefusal == null
-                && admission.hasCapacityForKey(put.write())
-                && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
-            WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
-            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())
-                    && !tryChargeDeletion(cost, caller.isNode() ? DeletionStep.NODE_WRITE : null)) {
-                return false;
-            }
+                && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0
+                && admission.tryAdmitKeyWrite(put.write(), caller)) {
             checkSubmitted(log.submit(put, caller));
             resultEvictor.keepResults(put.write().clientId(), put.timeoutMillis());
-            backlog.addWrite(log.getLastOpNumber(), cost);
+            admission.onAppended(log.getLastOpNumber());
             return true;
         }
         Request request = decoded.toMessage();
@@ -264,14 +261,11 @@ final class WriteProcessor implements PrimaryInputs {
             entry.setWrite(request.getWrite().toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
                     .setRefusal(ticketRefusal);
         }
-        WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
-        Command admitted = entry.getWrite().getCommand();
-        if (!tryChargeWrite(cost, CommandHandlers.getHandler(admitted).isHighPriority(admitted) || caller.isNode())
-                && !tryChargeDeletion(cost, admission.findDeletionStep(admitted, caller))) {
+        if (!admission.tryAdmitWrite(entry, caller)) {
             return false;
         }
         checkSubmitted(log.submit(entry.build(), decoded, caller));
-        backlog.addWrite(log.getLastOpNumber(), cost);
+        admission.onAppended(log.getLastOpNumber());
         resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
         countRevocation(command, 1);
         tickets.onAppended(decoded, log.getLastOpNumber());
@@ -287,17 +281,9 @@ final class WriteProcessor implements PrimaryInputs {
         LogEntry entry = LogEntry.newBuilder()
                 .setWrite(write.toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
                 .build();
-        if (write.getClientId() != 0 && context.tryChargeWrite(entry.getSerializedSize(), false)) {
+        if (write.getClientId() != 0 && context.admitsWrite(WritePriority.BULK, entry.getSerializedSize())) {
             log.submit(entry, null, null);
         }
-    }
-
-    private boolean tryChargeWrite(WriteCost cost, boolean isHighPriority) {
-        return backlog.hasCapacity(cost) && context.tryChargeWrite(cost.getBytes(), isHighPriority);
-    }
-
-    private boolean tryChargeDeletion(WriteCost cost, @Nullable DeletionStep step) {
-        return step != null && backlog.hasCapacity(cost) && context.tryChargeDeletion(step, cost.getBytes());
     }
 
     private void countRevocation(Command command, int increment) {
@@ -385,7 +371,6 @@ final class WriteProcessor implements PrimaryInputs {
     void apply(long opNumber, WorkBudget budget) {
         LogWriter.Submission submission = log.getSubmission(opNumber);
         if (submission.keyWrite() != null) {
-            backlog.onApplied(opNumber);
             tickets.onApplied(opNumber);
             applyKeyWrite(submission, submission.keyWrite());
             return;
@@ -396,7 +381,8 @@ final class WriteProcessor implements PrimaryInputs {
             return;
         }
         log.removeOldestSubmission();
-        backlog.onApplied(opNumber);
+        admission.onApplied(
+                opNumber, entry.getWrite().getClientId(), entry.getWrite().getRequestNumber());
         tickets.onApplied(opNumber);
         countRevocation(entry.getWrite().getCommand(), -1);
         if (entry.hasEndHoldId()) {
@@ -415,10 +401,12 @@ final class WriteProcessor implements PrimaryInputs {
             } else if (request.getBodyCase() == Request.BodyCase.REPORT_EXIT) {
                 answerExitReport(request.id(), caller, !state.effects.endedSessions.isEmpty());
             } else {
-                sendResult(request, submission.entry(), caller, result);
+                sendResult(request, caller, result);
             }
         }
         planScheduler.onApplied(entry);
+        // Short requests can copy much into the history between two ticks.
+        isCompactorTickDue |= state.keys.getHistoryHeapBytes() - compactedHistoryBytes > MAX_HISTORY_GROWTH_BYTES;
         if (entry.hasExpireSessions()) {
             context.runAtIterationEnd(this::continueExpiry);
         }
@@ -450,37 +438,31 @@ final class WriteProcessor implements PrimaryInputs {
     private void tickCompactorIfDue() {
         if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
             isCompactorTickDue = false;
-            compactor.tick(
-                    context.getHistoryLimits(),
-                    context.getProtectedRevision(),
-                    state.hasFeatureLevel(FeatureLevel.REVISION_ADVANCE));
+            compactedHistoryBytes = state.keys.getHistoryHeapBytes();
+            compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(FeatureLevel.REVISION_ADVANCE));
         }
     }
 
     private void applyKeyWrite(LogWriter.Submission submission, KeyWrite write) {
         Response result = executor.applyKeyWrite(write);
+        admission.onApplied(submission.opNumber(), write.clientId(), write.requestNumber());
         log.removeOldestSubmission();
         ClientRequest request = Objects.requireNonNull(submission.request());
         Caller caller = Objects.requireNonNull(submission.caller());
         if (result == null) {
             caller.send(new KeyWriteResponse(request.id(), state.keys.getRevision(), write.isConditional()));
         } else {
-            sendResult(request, submission.entry(), caller, result);
+            sendResult(request, caller, result);
         }
     }
 
-    private void sendResult(ClientRequest request, LogEntry entry, Caller caller, Response result) {
-        Response translated = result.hasFailure()
-                ? admission.translateResult(
-                        request.toMessage().getWrite().getCommand(),
-                        entry.getWrite().getCommand(),
-                        result)
-                : result;
-        caller.send(translated.toBuilder().setId(request.id()).build());
+    private static void sendResult(ClientRequest request, Caller caller, Response result) {
+        caller.send(result.toBuilder().setId(request.id()).build());
     }
 
     void tick() {
         tickets.expireTickets();
+        admission.tick();
         if (!state.isActive()) {
             return;
         }
@@ -507,7 +489,7 @@ final class WriteProcessor implements PrimaryInputs {
         if (!tickets.isEmpty()) {
             return 0;
         } else if (!state.isActive()) {
-            return Long.MAX_VALUE;
+            return admission.getTickDelayMillis();
         } else if (isCompactorTickDue || upgrade.getLoggedLevel() < FeatureLevel.CURRENT) {
             return 0;
         }
@@ -518,6 +500,7 @@ final class WriteProcessor implements PrimaryInputs {
         delayMillis = Math.min(delayMillis, timerQueue.getTickDelayMillis());
         delayMillis = Math.min(delayMillis, planScheduler.getTickDelayMillis());
         delayMillis = Math.min(delayMillis, resultEvictor.getTickDelayMillis());
+        delayMillis = Math.min(delayMillis, admission.getTickDelayMillis());
         long shortestTtlMillis = sessionTimers.getShortestTtlMillis();
         return shortestTtlMillis == Long.MAX_VALUE
                 ? delayMillis

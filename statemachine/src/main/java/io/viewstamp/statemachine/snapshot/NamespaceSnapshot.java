@@ -43,6 +43,7 @@ public final class NamespaceSnapshot implements Snapshot {
     private static final int RECORD_BUFFER_BYTES = 8 * 1024;
 
     private final int featureLevel;
+    private final boolean includesHistory;
     private final KeyStore keys;
     private final SnapshotHeader header;
     private final Consumer<SnapshotHeader.Builder> headerEncoder;
@@ -52,6 +53,12 @@ public final class NamespaceSnapshot implements Snapshot {
     private final History.Capture history;
 
     public NamespaceSnapshot(NamespaceState state) {
+        this(state, true);
+    }
+
+    /** Without {@code includesHistory}, the restored state is compacted at its revision. */
+    public NamespaceSnapshot(NamespaceState state, boolean includesHistory) {
+        this.includesHistory = includesHistory;
         SnapshotHeader.Builder builder = SnapshotHeader.newBuilder()
                 .setLifecycle(state.lifecycle)
                 .setSettings(state.settings)
@@ -69,11 +76,14 @@ public final class NamespaceSnapshot implements Snapshot {
         if (lockWait != null) {
             builder.setLockWait(lockWait);
         }
+        if (state.allocationLimit.isLimited()) {
+            builder.setAllocation(state.allocationLimit.getAllocation());
+        }
         header = builder.build();
         featureLevel = state.featureLevel;
         keys = state.keys;
         revision = keys.getRevision();
-        compactRevision = keys.getCompactRevision();
+        compactRevision = includesHistory ? keys.getCompactRevision() : revision;
         tree = keys.takeSnapshot();
         history = keys.history.takeSnapshot();
     }
@@ -93,7 +103,7 @@ public final class NamespaceSnapshot implements Snapshot {
         for (byte[] record = records.pollRecord(); record != null; record = records.pollRecord()) {
             encoder.writeByteArrayNoTag(record);
         }
-        LongDeque revisions = history.revisions();
+        LongDeque revisions = includesHistory ? history.revisions() : new LongDeque(0);
         encoder.writeInt32NoTag(revisions.getSize());
         byte[] recordBuffer = new byte[RECORD_BUFFER_BYTES];
         for (long sequence = revisions.getEndIndex() - 1; sequence >= revisions.getFirstIndex(); sequence--) {
@@ -201,6 +211,9 @@ public final class NamespaceSnapshot implements Snapshot {
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
         state.settingsVersion.restoreState(header);
+        if (header.hasAllocation()) {
+            state.allocationLimit.setAllocation(header.getAllocation());
+        }
         state.heapDiscount.restoreState(featureLevel, header.getHeapDiscountBytes());
         try {
             state.keys.deletions.restoreState(header);

@@ -34,13 +34,12 @@ class ResultEvictorTest {
             group.execute(Requests.registerClient());
         }
         Response first = deleteWithPreviousValue();
-        group.advanceTime(100);
+        group.limitMemory(-1, 0);
         long stateBytes = group.backup.getStateBytes();
-        group.freeBytes = 0;
+
         for (int index = 0; index < 1000; index++) {
             group.execute(Requests.registerClient());
         }
-        group.advanceTime(100);
 
         assertThat(group.backup.getStateBytes()).isEqualTo(stateBytes);
         assertThat(deleteWithPreviousValue()).isEqualTo(first);
@@ -50,7 +49,7 @@ class ResultEvictorTest {
     void resultStaysOnAFullNodeUntilItsRequestTimesOut() {
         timeoutMillis = 90_000;
         deleteWithPreviousValue();
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         group.advanceTime(89_000);
         assertThat(group.backup.getStateBytes()).isGreaterThan(1_000_000);
         group.advanceTime(17_000);
@@ -62,7 +61,7 @@ class ResultEvictorTest {
     void resultStaysUntilItsRequestTimesOutAlsoAfterAViewChange() throws IOException {
         timeoutMillis = 90_000;
         deleteWithPreviousValue();
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         group.restoreBackup();
         group.changeView(true, 0);
         group.advanceTime(60_000);
@@ -79,7 +78,7 @@ class ResultEvictorTest {
     void retryWithoutATimeoutLearnsOfTheEvictionAlsoFromARestoredMember() throws IOException {
         timeoutMillis = 0;
         deleteWithPreviousValue();
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         group.advanceTime(31_000);
         group.restoreBackup();
         group.changeView(true, 0);
@@ -99,7 +98,7 @@ class ResultEvictorTest {
     void idleClientLosesItsResultOnAFullNodeButNeverExecutesTwice() throws IOException {
         deleteWithPreviousValue();
         group.execute(Requests.put("key", "later"));
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         group.advanceTime(15_000);
         assertThat(group.backup.getStateBytes()).isGreaterThan(1_000_000);
         group.advanceTime(16_000);

@@ -28,7 +28,7 @@ class ShardSetAdmissionTest {
     @Test
     void resizeOfAnUnlistedSetNeedsMemory() {
         createUnlistedSet(8);
-        group.freeBytes = 1 << 20;
+        group.limitMemory(1 << 20, 0);
 
         assertThat(group.getFailureCode(createResize(LARGE_SHARD_COUNT))).isEqualTo(FailureCode.QUOTA_EXCEEDED);
         group.execute(createResize(16));
@@ -37,7 +37,7 @@ class ShardSetAdmissionTest {
     @Test
     void joinWithAFormerCountIsChargedForAllShardsOfAnUnlistedSet() {
         createUnlistedSet(LARGE_SHARD_COUNT);
-        group.freeBytes = 1 << 20;
+        group.limitMemory(1 << 20, 0);
 
         assertThat(group.getFailureCode(createJoin(sessionId, 4000))).isEqualTo(FailureCode.QUOTA_EXCEEDED);
         group.execute(createJoin(sessionId, 8));
@@ -45,23 +45,27 @@ class ShardSetAdmissionTest {
 
     @Test
     void resizeBehindTheFirstJoinNeedsMemory() {
-        group.freeBytes = 1 << 20;
+        group.limitMemory(1 << 20, 0);
         assertThat(group.getFailureCode(createResize(LARGE_SHARD_COUNT))).isEqualTo(FailureCode.NOT_FOUND);
         group.send(writeNumbered(clientId, 1, 1, createJoin(sessionId, 4000)));
 
-        assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, createResize(300))))
-                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        assertThat(getFinalFailureCode(createResize(300))).isEqualTo(FailureCode.QUOTA_EXCEEDED);
     }
 
     @Test
     void joinBehindAResizeIsChargedForTheNewShards() {
         long otherSessionId = group.openSession(10_000);
         group.execute(createJoin(sessionId, 8));
+        group.limitMemory(8 << 20, 0);
         group.send(writeNumbered(clientId, 1, 1, createResize(LARGE_SHARD_COUNT)));
-        group.freeBytes = 1 << 20;
 
-        assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, createJoin(otherSessionId, 4000))))
-                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        assertThat(getFinalFailureCode(createJoin(otherSessionId, 4000))).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+    }
+
+    /** The primary has estimated {@code command} without the write before it, so its execution asks for a repetition. */
+    private FailureCode getFinalFailureCode(Command.Builder command) {
+        assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, command))).isEqualTo(FailureCode.OVERLOADED);
+        return group.getFailureCode(writeNumbered(clientId, 2, 1, command));
     }
 
     private void createUnlistedSet(int shardCount) {

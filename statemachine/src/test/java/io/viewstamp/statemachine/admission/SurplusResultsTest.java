@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.Requests;
@@ -19,12 +18,8 @@ import io.viewstamp.statemachine.TestGroup;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cached results of writes that a member admits far beyond its reserve, at each feature level. */
-@ParameterizedClass
-@ValueSource(ints = {FeatureLevel.INITIAL, 2, FeatureLevel.CURRENT})
+/** The cached results of writes that a member admits beyond its reserve. */
 class SurplusResultsTest {
     private static final String LONG_KEY = "k".repeat(4096);
     private static final int MAX_GROWTH_BYTES = 64 * 1024;
@@ -32,8 +27,7 @@ class SurplusResultsTest {
     private final TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
     private final long[] clientIds;
 
-    SurplusResultsTest(int featureLevel) {
-        group.supportedFeatureLevel = featureLevel;
+    SurplusResultsTest() {
         group.execute(activate(1, 0, 0));
         group.isCallerNode = false;
         group.execute(put(LONG_KEY, "x".repeat(200_000)));
@@ -42,10 +36,11 @@ class SurplusResultsTest {
                 .toArray();
     }
 
-    /** Returns the size of the state. */
+    /** Uses up the reserve, and returns the size of the state. */
     private long exceedReserve() {
-        group.advanceTime(TestGroup.TICK_MILLIS);
-        group.freeBytes = -(2 << 20);
+        group.limitMemory(0, 0);
+        group.execute(delete("absent", ""));
+        group.limitMemory(-1, 0);
         return group.backup.getStateBytes();
     }
 
@@ -70,9 +65,9 @@ class SurplusResultsTest {
     }
 
     @Test
-    void keyReadsDisplaceTheLargeResultsOfTheLeastRecentClients() throws IOException {
+    void keyReadsDisplaceTheResultsOfTheLeastRecentClients() throws IOException {
         long stateBytes = exceedReserve();
-        Response smallResult = sendWrites(clientIds[0], 1, delete("absent", ""));
+
         for (int index = 1; index <= 20; index++) {
             sendWrites(clientIds[index], 10, createConflictingRelease());
         }
@@ -81,7 +76,7 @@ class SurplusResultsTest {
         assertThat(group.backup.getStateBytes()).isLessThanOrEqualTo(stateBytes + MAX_GROWTH_BYTES);
         group.restoreBackup();
         group.changeView(true, 0);
-        assertThat(sendWrites(clientIds[0], 1, delete("absent", ""))).isEqualTo(smallResult);
+
         assertThat(sendWrites(clientIds[20], 1, createConflictingRelease()).hasWrite())
                 .isTrue();
         assertThat(group.getFailureCode(writeNumbered(clientIds[1], 10, 1, createConflictingRelease())))
@@ -97,15 +92,6 @@ class SurplusResultsTest {
         group.advanceTime(100);
 
         assertThat(group.backup.getStateBytes()).isLessThanOrEqualTo(stateBytes + MAX_GROWTH_BYTES);
-    }
-
-    @Test
-    void removalIsLoggedOnceWhileItIsUncommitted() {
-        exceedReserve();
-        sendWrites(clientIds[0], 20, createConflictingRelease());
-        group.runTicks(200, () -> {});
-
-        assertThat(group.getUncommittedCount()).isOne();
     }
 
     @Test

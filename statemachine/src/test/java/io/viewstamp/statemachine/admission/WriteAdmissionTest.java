@@ -24,13 +24,14 @@ import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.TestGroup;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writes to a group with a full member, at each feature level. */
+/** Writes to a group with a full member, with and without logged allocations. */
 @ParameterizedClass
-@ValueSource(ints = {FeatureLevel.INITIAL, FeatureLevel.CURRENT})
+@ValueSource(ints = {FeatureLevel.PREVIOUS, FeatureLevel.CURRENT})
 class WriteAdmissionTest {
     private final TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
     private final long clientId;
@@ -46,7 +47,7 @@ class WriteAdmissionTest {
     void refusalConsumesItsNumberAndSurvivesAViewChange() throws IOException {
         Response firstResult = group.call(writeNumbered(clientId, 1, 1, put("a", "1")));
         group.execute(delete("a", ""));
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         Failure refusal =
                 group.call(writeNumbered(clientId, 2, 1, put("b", "2"))).getFailure();
         assertThat(refusal.getCode()).isEqualTo(FailureCode.QUOTA_EXCEEDED);
@@ -55,7 +56,7 @@ class WriteAdmissionTest {
                 .isTrue();
         assertThat(group.call(writeNumbered(clientId, 1, 1, put("a", "1")))).isEqualTo(firstResult);
 
-        group.freeBytes = Long.MAX_VALUE;
+        group.limitMemory(1 << 30, 0);
         group.restoreBackup();
         group.changeView(true, 0);
         assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, put("b", "2"))))
@@ -66,8 +67,7 @@ class WriteAdmissionTest {
     @Test
     void onlyElectionsUseTheReserveAndWritesWithoutGrowthNeedNone() {
         group.execute(put("a", "x".repeat(100)));
-        group.freeBytes = 0;
-        group.reserveBytes = 1 << 20;
+        group.limitMemory(0, 1 << 20);
         long sessionId = group.openSession(10_000);
         group.execute(campaign("election", sessionId));
         group.execute(joinShardSet("shards", 4, sessionId));
@@ -80,8 +80,10 @@ class WriteAdmissionTest {
             assertThat(group.getFailureCode(command)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
         }
 
-        group.reserveBytes = 0;
-        assertThat(group.getFailureCode(campaign("other", sessionId))).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        group.limitMemory(0, 0);
+        // The headroom of the allocation has room for a few more.
+        assertThat(IntStream.range(0, 20).mapToObj(index -> group.getFailureCode(campaign("other" + index, sessionId))))
+                .endsWith(FailureCode.QUOTA_EXCEEDED);
         assertThat(group.tryRenew(sessionId)).isTrue();
         group.execute(registerClient());
         group.execute(put("a", "y".repeat(100)));
@@ -90,95 +92,8 @@ class WriteAdmissionTest {
     }
 
     @Test
-    void smallResultsNeedNoReserve() {
-        String longKey = "k".repeat(4096);
-        group.execute(put(longKey, "x".repeat(100_000)));
-        group.execute(put("small", "1"));
-        group.freeBytes = -1;
-
-        assertThat(group.execute(createConditionalWrite("small", 0, put("small", "2")))
-                        .getTxn()
-                        .getResults(0)
-                        .getRange()
-                        .getKeyValues(0)
-                        .getValue())
-                .isEqualTo(Requests.toBytes("1"));
-        Command.Builder exchange = put("small", "3");
-        exchange.getPutBuilder().setReturnPrevious(true);
-        assertThat(group.execute(exchange).getPut().hasPrevious()).isTrue();
-        Command.Builder release = createConditionalWrite(longKey, 0, delete(longKey, ""));
-        release.getTxnBuilder().getSuccessBuilder(0).getDeleteRangeBuilder().setReturnPrevious(true);
-        release.getTxnBuilder().getFailureBuilder(0).getRangeBuilder().setKeysOnly(true);
-        assertThat(group.execute(release).getTxn().getResults(0).getRange().getKeyValuesCount())
-                .isOne();
-        assertThat(group.getFailureCode(createConditionalWrite("new", 0, put("new", ""))))
-                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
-    }
-
-    @Test
-    void largeReadIsRefusedOnlyIfItsBranchRuns() {
-        long revision = group.execute(put("large", "x".repeat(100_000))).getRevision();
-        group.freeBytes = -1;
-
-        Command.Builder update = createConditionalWrite("large", revision, put("large", "y".repeat(100_000)));
-        Response firstResult = group.call(writeNumbered(clientId, 1, 1, update));
-        assertThat(firstResult.getWrite().getTxn().getSucceeded()).isTrue();
-        assertThat(group.call(writeNumbered(clientId, 1, 1, update))).isEqualTo(firstResult);
-        assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, executeAll(update))))
-                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
-
-        group.execute(createConditionalWrite("large", revision + 1, delete("large", "")));
-        assertThat(group.primary.getInfo().getKeyCount()).isZero();
-    }
-
-    @Test
-    void smallResultsAreRefusedFarBeyondTheReserve() {
-        long revision = group.execute(put("counter", "0")).getRevision();
-        group.execute(put("config", "x".repeat(7000)));
-        group.freeBytes = -(2 << 20);
-
-        Command.Builder update = executeAll(put("counter", "1"));
-        update.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("config", ""));
-        assertThat(group.getFailureCode(update)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
-        Command.Builder exchange = put("config", "y".repeat(7000));
-        exchange.getPutBuilder().setReturnPrevious(true);
-        assertThat(group.getFailureCode(exchange)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
-
-        group.execute(createConditionalWrite("counter", revision, put("counter", "1")));
-        Command.Builder release = createConditionalWrite("config", 0, delete("config", ""));
-        release.getTxnBuilder().getFailureBuilder(0).getRangeBuilder().setKeysOnly(true);
-        assertThat(group.execute(release).getTxn().getResults(0).getRange().getKeyValuesCount())
-                .isOne();
-    }
-
-    @Test
-    void manyReadsOfALongKeyNeedTheReserve() {
-        String longKey = "k".repeat(4096);
-        group.execute(put(longKey, ""));
-        group.freeBytes = -1;
-
-        Command.Builder command = createConditionalWrite(longKey, 0, delete(longKey, ""));
-        command.getTxnBuilder().getFailureBuilder(0).getRangeBuilder().setKeysOnly(true);
-        for (int index = 0; index < 10; index++) {
-            command.getTxnBuilder().addFailure(command.getTxn().getFailure(0));
-        }
-        assertThat(group.getFailureCode(command)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
-    }
-
-    private static Command.Builder createConditionalWrite(String key, long modRevision, Command.Builder operation) {
-        Command.Builder command = executeAll(operation);
-        command.getTxnBuilder()
-                .addComparesBuilder()
-                .setKey(Requests.toBytes(key))
-                .setModRevision(modRevision);
-        command.getTxnBuilder().addFailureBuilder().setRange(Requests.selectRange(key, ""));
-        return command;
-    }
-
-    @Test
     void resumedWatchContinuesWhereANewOneIsRefused() {
-        group.freeBytes = 0;
-        group.reserveBytes = 1;
+        group.limitMemory(0, 1);
         assertThat(group.openStream(Requests.watch("a", "", 0).setTimeoutMillis(1000))
                         .getFailureCode())
                 .isEqualTo(FailureCode.OVERLOADED);
@@ -190,7 +105,7 @@ class WriteAdmissionTest {
 
     @Test
     void resumedWatchEndsOrContinuesDuringALastingShortage() {
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         FailureCode code = FailureCode.OVERLOADED;
         for (int seconds = 0; seconds < 300 && code == FailureCode.OVERLOADED; seconds++) {
             code = group.openStream(Requests.watch("a", "", 0)).getFailureCode();
@@ -202,15 +117,15 @@ class WriteAdmissionTest {
 
     @Test
     void resumedWatchOutlastsRepeatedBriefShortages() {
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         for (int shortageIndex = 0; shortageIndex < 4; shortageIndex++) {
-            group.reserveBytes = 0;
+            group.limitMemory(0, 0);
             for (int seconds = 0; seconds < 50; seconds++) {
                 assertThat(group.openStream(Requests.watch("a", "", 0)).getFailureCode())
                         .isEqualTo(FailureCode.OVERLOADED);
                 group.advanceTime(1000);
             }
-            group.reserveBytes = 1;
+            group.limitMemory(0, 1);
             if (shortageIndex % 2 == 0) {
                 group.openStream(Requests.watch("a", "", 0));
             } else {

@@ -8,8 +8,6 @@ import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestGroup;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Short requests with large effects must wait before the log. */
 class WriteBacklogTest {
@@ -60,7 +58,7 @@ class WriteBacklogTest {
         group.execute(Requests.put("persistent", "x".repeat(200)));
         group.execute(Requests.putEphemeral("ephemeral", "", sessionId));
         group.isCallerNode = false;
-        group.freeBytes = 0;
+        group.limitMemory(0, 0);
         Command.Builder attachment = putKeepingValue("persistent");
         attachment.getPutBuilder().setSessionId(sessionId);
         Command.Builder enlargement = Requests.put("ephemeral", "x".repeat(64));
@@ -68,31 +66,6 @@ class WriteBacklogTest {
 
         assertThat(group.getFailureCode(attachment)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
         assertThat(group.getFailureCode(enlargement)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
-    }
-
-    @Test
-    void cachedResultCounts() {
-        group.execute(Requests.put("key", LARGE_VALUE));
-        Command.Builder txn = Requests.executeAll(Requests.put("own", ""));
-        txn.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("k", "l"));
-
-        assertThat(countLoggedWrites(txn)).isBetween(1, 8);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"16, true", "300, true", "16, false"})
-    void cachedResultCountsALargeValueBehindSmallOnes(int smallCount, boolean isApplied) {
-        for (int index = 0; index < 5000; index++) {
-            group.execute(Requests.put((index < smallCount ? "k" : "other") + index, ""));
-        }
-        group.send(Requests.write(Requests.put("kz", LARGE_VALUE)));
-        if (isApplied) {
-            group.runUntilIdle();
-        }
-        Command.Builder txn = Requests.executeAll(Requests.put("own", ""));
-        txn.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("k", "l"));
-
-        assertThat(countLoggedWrites(txn)).isBetween(1, 8);
     }
 
     @Test

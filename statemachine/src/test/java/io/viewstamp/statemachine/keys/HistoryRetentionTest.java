@@ -135,12 +135,28 @@ class HistoryRetentionTest {
     }
 
     @Test
+    void listOutlastsTheLimitOfTheNodeWhileTheSameKeysChange() {
+        group.historyLimits = new HistoryLimits(MAX_HISTORY_BYTES, MAX_HISTORY_BYTES, 200_000);
+        RangeRequest.Builder request = startListing();
+        RangeResponse expected = group.call(read(request)).getRange();
+        for (int round = 0; round < 10; round++) {
+            overwriteKeys(100);
+        }
+
+        assertThat(group.primary.getInfo().getCompactRevision()).isGreaterThan(request.getRevision());
+        assertThat(group.call(read(request)).getRange().getKeyValuesList()).isEqualTo(expected.getKeyValuesList());
+    }
+
+    @Test
     void pinEndsAtTheLimitOfTheNode() {
         group.historyLimits = new HistoryLimits(MAX_HISTORY_BYTES, MAX_HISTORY_BYTES, 200_000);
         RangeRequest.Builder request = startListing();
         overwriteKeys(100);
         assertThat(group.primary.getHistoryBytes()).isGreaterThan(100_000);
-        overwriteKeys(100);
+        for (int index = 0; index < 2000; index++) {
+            group.execute(put("new" + index, ""));
+        }
+        overwriteKeys(200);
         assertThat(group.getFailureCode(read(request))).isEqualTo(FailureCode.COMPACTED);
         assertHistoryIsUnpinnedAfter(0);
     }

@@ -171,15 +171,12 @@ class HeapAccountingTest {
         group.restoreBackup();
         assertThat(group.backup.getStateBytes()).isEqualTo(group.primary.getStateBytes());
         Snapshot snapshot = group.primary.takeSnapshot();
-        long[] meteredBytes = {0};
-        NamespaceService.measureSnapshot(new ByteArrayInputStream(TestGroup.serializeSnapshot(snapshot)), bytes -> {
-            meteredBytes[0] = bytes;
-            return true;
-        });
+        long meteredBytes =
+                NamespaceService.measureSnapshot(new ByteArrayInputStream(TestGroup.serializeSnapshot(snapshot)));
         snapshot.release();
         long expectedBytes = group.primary.getStateBytes() + group.primary.getHistoryBytes();
         // The meter reports in steps of a 64th.
-        assertThat(meteredBytes[0]).isBetween(expectedBytes * 97 / 100, expectedBytes * 101 / 100);
+        assertThat(meteredBytes).isBetween(expectedBytes * 97 / 100, expectedBytes * 101 / 100);
     }
 
     @Test

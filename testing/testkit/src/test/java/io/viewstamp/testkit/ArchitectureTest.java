@@ -1,9 +1,12 @@
 package io.viewstamp.testkit;
 
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -11,6 +14,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.viewstamp.client.ClientBuilder;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.Message;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -58,6 +63,17 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.viewstamp..")
                         .and(resideOutsideOfPackages(toPackagePatterns(allowedModules))))
+                .check(CLASSES);
+    }
+
+    /** Flow control belongs to the protocol, whose safety argument assumes that its messages arrive whole or not at all. */
+    @Test
+    void onlyReplicationCreatesItsMessages() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(toPackagePatterns("replication"))
+                .should()
+                .callConstructorWhere(target(owner(assignableTo(Message.class).or(equivalentTo(Envelope.class)))))
                 .check(CLASSES);
     }
 

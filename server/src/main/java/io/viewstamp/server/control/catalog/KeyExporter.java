@@ -179,8 +179,7 @@ public final class KeyExporter {
     }
 
     private void reserveCopy(long copyId, long groupId, long minBytes) {
-        String shortage = reports.getLedger()
-                .reserveCopy(copyId, groupId, minBytes, context.scheduler().getNanoTime());
+        String shortage = reports.getLedger().reserveCopy(copyId, groupId, minBytes);
         if (shortage != null) {
             throw new ControlException(
                     FailureCode.QUOTA_EXCEEDED,

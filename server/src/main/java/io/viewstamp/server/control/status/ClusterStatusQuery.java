@@ -159,7 +159,8 @@ public final class ClusterStatusQuery {
                 .addAllDeclaredLost(report.declaredLost())
                 .addAllCaughtUpBackups(report.caughtUpBackups())
                 .setLoading(replica.loading())
-                .setLacksCapacity(replica.lacksCapacity())
+                .setLacksCapacity(replica.capacity().cannotStoreLog())
+                .setIsUnloaded(replica.capacity().isUnloaded())
                 .setCopyBytes(replica.copyBytes())
                 .setInfo(replica.info())
                 .build();

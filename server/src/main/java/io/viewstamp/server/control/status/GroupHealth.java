@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,7 @@ public final class GroupHealth {
             return member.setStatus(survey.hasReplied(node) ? "recovering" : absentStatus);
         }
         String status = switch (replica.getStatus()) {
-            case NORMAL -> "normal";
+            case NORMAL -> replica.getIsUnloaded() ? "unloaded" : "normal";
             case VIEW_CHANGE -> "view_change";
             case RECOVERING -> "recovering";
             case LEARNER -> "learner";
@@ -183,6 +184,12 @@ public final class GroupHealth {
                 && status.getRemedy().isEmpty()) {
             status.setWaitingFor("memory or disk space on " + String.join(", ", full)
                     + ": no majority can store writes; raise -Xmx or free the disk there"
+                    + (absentCount > 0 ? ", or start the absent members" : ""));
+        } else if (!replicas.isEmpty()
+                && replicas.values().stream().allMatch(ReplicaState::getIsUnloaded)
+                && status.getRemedy().isEmpty()) {
+            status.setWaitingFor("memory on " + String.join(", ", new TreeSet<>(replicas.keySet()))
+                    + ": no member can load the state; raise -Xmx there"
                     + (absentCount > 0 ? ", or start the absent members" : ""));
         }
     }

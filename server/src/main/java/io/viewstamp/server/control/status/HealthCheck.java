@@ -118,7 +118,7 @@ public final class HealthCheck {
             return "has the status " + local.getStatus().name().toLowerCase(Locale.ROOT);
         }
         if (local.getLoading()) {
-            return "is loading its state";
+            return local.getIsUnloaded() ? "has no memory for its state" : "is loading its state";
         }
         if (local.getUnconfirmed()) {
             return "waits for a majority of all nodes";

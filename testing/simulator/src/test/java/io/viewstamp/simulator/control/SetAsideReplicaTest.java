@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,12 +41,15 @@ class SetAsideReplicaTest {
         assertThat(cluster.listSetAsideNodes("n1", groupId)).containsExactly("n4", "n5", "n6");
 
         cluster.run("n1", Requests.move("orders", "n4", "n5", "n6"));
-        for (int index = 0; index < 60; index++) {
+        List<Long> segmentCounts = new ArrayList<>();
+        for (int index = 0; index < 80; index++) {
             cluster.put(successorId, "filler", LARGE_VALUE);
+            segmentCounts.add(cluster.getNode("n4").disk.listFiles().stream()
+                    .filter(name -> name.startsWith("wal-"))
+                    .count());
         }
-        assertThat(cluster.getNode("n4").disk.listFiles())
-                .filteredOn(name -> name.startsWith("wal-"))
-                .hasSizeLessThan(15);
+        // The count drops at each checkpoint, whose time is random.
+        assertThat(segmentCounts.subList(55, 80)).anyMatch(count -> count < 15);
         cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
         cluster.getNode("n4").reboot();
         cluster.runForMillis(5_000);

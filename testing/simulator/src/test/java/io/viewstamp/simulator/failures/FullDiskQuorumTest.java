@@ -11,7 +11,6 @@ import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,12 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FullDiskQuorumTest extends ScriptedFailureTest {
     private static final String VALUE = "x".repeat(1500);
 
-    /** Takes {@code backup} beyond the limit of {@code disk_bytes}, so that it refuses committed entries. */
+    /** Leaves {@code backup} only the disk space for deletions, so that it misses the last writes. */
     private void exceedDiskLimit(ScriptedNode backup) {
-        backup.setDiskSpace(new DiskSpace(1L << 30, 50 << 20));
-        cluster.runForMillis(1000);
         long sessionId = client.openSession().getId();
-        client.startCalls(500, 20, index -> putEphemeralKey(sessionId, "key" + index))
+        client.startCalls(300, 20, index -> putEphemeralKey(sessionId, "key" + index))
+                .forEach(client::await);
+        backup.setDiskSpace(new DiskSpace(1L << 30, 900 << 10));
+        cluster.runForMillis(1000);
+        client.startCalls(200, 20, index -> putEphemeralKey(sessionId, "key" + (300 + index)))
                 .forEach(client::await);
         assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
                 .anyMatch(member -> member.getCommitNumber() < 400);
@@ -81,7 +82,6 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("No deletion can be stored once the log has filled the disks of a majority")
     void deletionSucceedsAfterTheLogHasFilledTheDisks() {
         fillDisksWithLog();
 

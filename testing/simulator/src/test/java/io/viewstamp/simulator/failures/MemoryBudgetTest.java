@@ -29,6 +29,9 @@ class MemoryBudgetTest extends ScriptedFailureTest {
 
     private static final String VALUE = "x".repeat(10_000);
 
+    /** The compaction and the checkpoint that follow a burst take less. */
+    private static final long SETTLING_MILLIS = 200;
+
     private ClusterStatus getClusterStatus(String node) {
         return cluster.run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
                 .getStatus();
@@ -70,6 +73,10 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         assertThat(new ScriptedClient(cluster, "candidate").becomeLeader().isLeader())
                 .isTrue();
         assertThat(putValues(client.namespace, 300, 10)).isEqualTo(300);
+        cluster.getNodeNames()
+                .forEach(
+                        node -> assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(LIMITS.heapBytes() * 90 / 100));
+        cluster.runForMillis(SETTLING_MILLIS);
         for (String node : cluster.getNodeNames()) {
             assertThat(getUsedBytes(node, "log_bytes") + getUsedBytes(node, "history_bytes"))
                     .isLessThan(HEAP_BYTES * 13 / 100);
@@ -96,6 +103,8 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         assertThat(putValues(client.namespace, 500, 500)).isBetween(290, 330);
         assertThatThrownBy(() -> client.put("new", VALUE)).hasMessageContaining("node " + backup);
         assertThat(putValues(client.namespace, 200, 10)).isEqualTo(200);
+        assertThat(getUsedBytes(backup, "heap_bytes")).isLessThan(LIMITS.heapBytes() * 90 / 100);
+        cluster.runForMillis(SETTLING_MILLIS);
         assertThat(getUsedBytes(backup, "history_bytes")).isLessThan(HEAP_BYTES / 20);
 
         cluster.getNode(backup).kill();
@@ -115,14 +124,15 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         startCluster();
         cluster.getNode(backups.getFirst()).setDiskSpace(new DiskSpace(10L << 30, 100 << 20));
         cluster.runForMillis(1000);
-        assertThatThrownBy(() -> client.put("key", "value"))
+        // The value exceeds the headroom that the members have reserved already.
+        assertThatThrownBy(() -> client.put("key", VALUE.repeat(4)))
                 .hasCauseInstanceOf(QuotaExceededException.class)
                 .hasMessageContainingAll("disk_bytes", "node " + backups.getFirst());
         assertThat(client.becomeLeader().isLeader()).isTrue();
 
         cluster.getNode(backups.getFirst()).setDiskSpace(new DiskSpace(10L << 30, 200 << 20));
         cluster.runForMillis(1000);
-        client.put("key", "value");
+        client.put("key", VALUE.repeat(4));
     }
 
     private Namespace createNamespace(String name, List<String> nodes) {

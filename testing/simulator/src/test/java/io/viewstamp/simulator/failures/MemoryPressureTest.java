@@ -29,6 +29,7 @@ import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.SetBalancerRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.replication.ProtocolEvent;
@@ -37,7 +38,6 @@ import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -81,6 +81,20 @@ class MemoryPressureTest extends ScriptedFailureTest {
                         .distinct()
                         .count()
                 == 1;
+    }
+
+    private String getMemberStatus(String node) {
+        return cluster.getStatus(node, ScriptedClient.NAMESPACE).getMembersList().stream()
+                .filter(member -> member.getNode().equals(node))
+                .findFirst()
+                .orElseThrow()
+                .getStatus();
+    }
+
+    private void waitUntilLoaded(String node) {
+        cluster.waitUntil(
+                "the member has loaded the state",
+                () -> getMemberStatus(node).equals("normal") && haveEqualCommitNumbers());
     }
 
     private void putValues(String prefix, int keyCount) {
@@ -137,20 +151,21 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    void pausedBackupStaysBehindUntilTheKeysThatDoNotFitAreDeleted() {
+    void pausedBackupIsUnloadedUntilTheKeysThatDoNotFitAreDeleted() {
         String backup = startClusterWithSmallBackup();
         putValues("first", 200);
         runDuringPause(backup, () -> putValues("second", 250));
 
         assertStateStaysWithinHeap(backup);
+        assertThat(getMemberStatus(backup)).isEqualTo("unloaded");
         client.await(client.namespace.deleteAsync(KeyRange.prefix("second")));
-        cluster.waitUntil("the backup has caught up", this::haveEqualCommitNumbers);
+        waitUntilLoaded(backup);
         cluster.runForMillis(6000);
         client.put("new", VALUE);
     }
 
     @Test
-    void rebootedBackupThatStaysBehindDelaysNoOverwriteAndRecoversAfterADeletion() {
+    void rebootedBackupWithoutItsStateDelaysNoOverwriteAndRecoversAfterADeletion() {
         String backup = startClusterWithSmallBackup();
         putValues("first", 220);
         cluster.getNode(backup).kill();
@@ -160,7 +175,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.getNode(backup).start();
 
         assertStateStaysWithinHeap(backup);
-        assertThat(haveEqualCommitNumbers()).isFalse();
+        assertThat(getMemberStatus(backup)).isEqualTo("unloaded");
         putValues("first", 5);
         client.await(client.namespace.deleteAsync(KeyRange.prefix("k")));
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
@@ -182,7 +197,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    void pausedBackupRefusesShortEntriesWhoseEffectsDoNotFit() {
+    void pausedBackupExecutesNoShortEntryWhoseEffectsDoNotFit() {
         String backup = startClusterWithSmallBackup();
         runDuringPause(backup, () -> joinShardSets(3, 10_000).forEach(client::await));
 
@@ -190,7 +205,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    void backupThatStaysBehindRefusesTheSameEntriesInViewChanges() {
+    void unloadedBackupVotesInViewChanges() {
         String backup = startClusterWithSmallBackup();
         runDuringPause(backup, () -> joinShardSets(3, 10_000).forEach(client::await));
         assertStateStaysWithinHeap(backup);
@@ -204,17 +219,34 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A member without the memory for committed entries cannot enter a view that needs it")
     void groupServesAfterACrashWhileABackupLacksMemory() {
         killPrimaryWhileABackupLacksMemory();
 
         assertThat(cluster.getStatus(backups.getLast(), ScriptedClient.NAMESPACE)
                         .getServing())
                 .isTrue();
+        client.put("key", "value");
+        assertThat(client.getValue("key")).isEqualTo("value");
     }
 
     @Test
-    void groupThatWaitsForABackupWithoutMemoryServesOnceItsPrimaryReturns() {
+    void quorumWithAnUnloadedBackupCommitsFarMoreThanItsHeapHolds() {
+        String backup = killPrimaryWhileABackupLacksMemory();
+
+        for (int index = 0; index < 1000; index++) {
+            client.put("key", VALUE + index);
+        }
+
+        assertThat(getUsedBytes(backup, "heap_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        // The former primary can get the latest writes only from the unloaded member.
+        cluster.getNode(backups.getLast()).kill();
+        cluster.getNode(primary).start();
+        cluster.runForMillis(10_000);
+        assertThat(client.getValue("key")).isEqualTo(VALUE + 999);
+    }
+
+    @Test
+    void backupStaysUnloadedAfterItsPrimaryHasReturned() {
         String backup = killPrimaryWhileABackupLacksMemory();
 
         cluster.getNode(primary).start();
@@ -234,21 +266,22 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    void backupThatRefusesShardEntriesCanBeReplaced() {
+    void unloadedBackupIsReplacedAlthoughTheBalancerIsPaused() {
         cluster = ScriptedCluster.startInitialized(4, seed);
         cluster.restartWithLimits(LIMITS, List.of("n3"));
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         client = new ScriptedClient(cluster, "worker");
         replaceMembers(List.of("n1", "n2", "n3"));
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+
         runDuringPause("n3", () -> joinShardSets(3, 10_000).forEach(client::await));
+
         assertStateStaysWithinHeap("n3");
-
-        replaceMembers(List.of("n1", "n2", "n4"));
-
         client.put("key", "value");
+        assertThat(cluster.getStatus("n1", ScriptedClient.NAMESPACE).getMembersList())
+                .map(member -> member.getNode())
+                .containsExactlyInAnyOrder("n1", "n2", "n4");
         assertThat(getUsedBytes("n4", "memory_bytes")).isGreaterThan(HEAP_BYTES);
-        assertStateStaysWithinHeap("n3");
     }
 
     private void replaceMembers(List<String> members) {
@@ -290,19 +323,26 @@ class MemoryPressureTest extends ScriptedFailureTest {
         // Less than half of the keys, so the primary needs no checkpoint for itself.
         client.await(client.namespace.deleteAsync(KeyRange.between("k1", "k45")));
         cluster.runForMillis(60_000);
-        cluster.waitUntil("the backup has caught up", this::haveEqualCommitNumbers);
+        waitUntilLoaded(backup);
     }
 
     @Test
     void pausedBackupStaysBehindIfItsDiskIsTooSmall() {
         startCluster();
-        String backup = backups.getFirst();
-        cluster.getNode(backup).setDiskSpace(new DiskSpace(HEAP_BYTES, HEAP_BYTES / 2));
+        ScriptedNode backup = cluster.getNode(backups.getFirst());
+        long capacityBytes = backup.disk.getUsedBytes() + HEAP_BYTES;
+        backup.setDiskProbe(() -> new DiskSpace(1L << 30, Math.max(0, capacityBytes - backup.disk.getUsedBytes())));
         cluster.runForMillis(1000);
-        runDuringPause(
-                backup, () -> IntStream.range(0, 45).forEach(index -> client.put("key" + index, VALUE.repeat(10))));
 
-        assertStateStaysWithinHeap(backup);
+        runDuringPause(
+                backups.getFirst(),
+                () -> IntStream.range(0, 60).forEach(index -> client.put("key" + index, VALUE.repeat(10))));
+
+        for (int step = 0; step < 20; step++) {
+            cluster.runForMillis(500);
+            assertThat(backup.disk.getUsedBytes()).isLessThan(capacityBytes);
+        }
+        assertThat(haveEqualCommitNumbers()).isFalse();
     }
 
     /** The disk has room for a checkpoint and the log, but is far beyond the limit of {@code disk_bytes}. */
@@ -435,7 +475,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A new client cannot delete once no checkpoint fits on the disks and 680 others have registered")
     void deletionFreesAnOvercommittedGroupAfterManyRegistrations() {
         startOvercommittedClusterWithoutDiskSpace();
         for (int index = 0; index < 720; index++) {
@@ -454,7 +493,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
     void deletionFreesAnOvercommittedGroupAfterManyDeletionsOfAbsentKeys() {
         startOvercommittedClusterWithoutDiskSpace();
         ScriptedClient otherClient = new ScriptedClient(cluster, "other");
-        otherClient.await(otherClient.namespace.deleteAsync("absent"));
+
         otherClient.startCalls(5000, 2, _ -> otherClient.namespace.deleteAsync("absent"));
         cluster.runForMillis(30_000);
         ScriptedClient operator = new ScriptedClient(cluster, "operator");
@@ -494,7 +533,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
             client.put("large", VALUE.repeat(25));
         }
         assertThat(getUsedBytes(isPrimary ? primary : backups.getFirst(), "log_bytes"))
-                .isBetween(12L << 20, 24L << 20);
+                .isLessThan(24L << 20);
 
         node.setDiskSpace(DiskSpace.UNLIMITED);
         cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
@@ -576,9 +615,12 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("The balancer moves no replica away from a full node while other nodes have room")
     void fullNodeIsRelievedByALargerOne() {
         cluster = ScriptedCluster.startInitialized(4, seed);
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setSetBalancer(SetBalancerRequest.newBuilder().setPaused(false)));
         cluster.runForMillis(120_000);
         client = new ScriptedClient(cluster, "worker");
         cluster.restartWithLimits(LIMITS, List.of(client.findPrimary()));
@@ -586,6 +628,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         for (int index = 0; index < 300; index++) {
             client.await(client.namespace.putAsync("key" + index, VALUE).exceptionally(_ -> 0L));
         }
+        assertThatThrownBy(() -> client.put("new", VALUE)).hasCauseInstanceOf(QuotaExceededException.class);
         cluster.runForMillis(300_000);
 
         assertThatCode(() -> client.put("new", VALUE)).doesNotThrowAnyException();
@@ -603,7 +646,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("On a full node under writes, a list that pauses for seconds between pages ends as compacted")
     void slowPagedListOfAFullNodeCompletesUnderOverwrites() {
         startCluster(LIMITS);
         putValues("key", 235);
@@ -672,7 +714,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("The deleted keys of an unavailable namespace stay in memory, and leave no room for new keys")
     void historyOfAnUnavailableNamespaceRefusesNoNewKeyInAnother() {
         startClusterWithUnavailableEmptiedNamespace(500);
 
@@ -683,17 +724,17 @@ class MemoryPressureTest extends ScriptedFailureTest {
     void historyOfAnUnavailableNamespaceDelaysNoOverwriteInAnother() {
         startClusterWithUnavailableEmptiedNamespace(500);
 
-        assertThatThrownBy(() -> putValues("new", 150)).hasCauseInstanceOf(QuotaExceededException.class);
+        putValues("new", 150);
         IntStream.range(0, 100).forEach(_ -> client.put("probe", VALUE));
 
         cluster.getNode("n1").start();
         cluster.getNode("n2").start();
         cluster.runForMillis(10_000);
         putValues("new", 150);
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE, "emptied");
     }
 
     @Test
-    @ExpectedFailure("A forced recovery just after a large deletion needs memory for a copy of the deleted keys")
     void historyOfADeletionDoesNotBlockAForcedRecovery() {
         assertForcedRecoverySucceedsAfterADeletion(500);
     }
@@ -880,15 +921,13 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    void listOfSingleKeysDelaysLargeOverwritesOnlyForALimitedTime() {
+    void listOfSingleKeysCompletesAndDelaysNoOverwrite() {
         startCluster(LIMITS);
         client.put("large", VALUE.repeat(3));
         putValues("key", 230);
-        long startMillis = cluster.getNowMillis();
 
-        assertThatThrownBy(() -> listUnderOverwrites(new ScriptedClient(cluster, "reader"), 1, 1000, VALUE.repeat(3)))
-                .hasCauseInstanceOf(CompactedException.class);
-        assertThat(cluster.getNowMillis() - startMillis).isBetween(30_000L, 40_000L);
+        assertThat(listUnderOverwrites(new ScriptedClient(cluster, "reader"), 1, 100, VALUE.repeat(3)))
+                .isGreaterThan(230);
     }
 
     /** The keys take about 20% or 80% of the limit of {@code memory_bytes}. */
@@ -899,7 +938,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("On a nearly full node, a slow list or backup delays writes, and large ones can time out")
     void slowListOfAFullNodeDelaysNoWrite() {
         assertSlowListDelaysNoWrite(230, VALUE.length());
     }
@@ -943,7 +981,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("Within 30 s of a list that delayed writes, a short list ends as compacted under overwrites")
     void shortListCompletesSoonAfterOneThatDelayedWrites() {
         assertShortListCompletesAfterRepeatedLists(0);
     }
@@ -1022,7 +1059,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("While no member is 90% full, a list ends as compacted 4 s after the writes near history_bytes")
     void listCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull() {
         startCluster(LIMITS);
         client.put("large", VALUE.repeat(3));
@@ -1114,11 +1150,16 @@ class MemoryPressureTest extends ScriptedFailureTest {
         String value = VALUE.substring(19_000);
         client.put("probe", value);
         fillAsEarlierRelease(kind);
-        client.await(client.namespace
-                .getRaw()
-                .execute(Command.newBuilder()
-                        .setCompact(CompactRequest.newBuilder().setRevision(client.put("probe", value)))
-                        .build()));
+        // The nodes have had no limit so far. A checkpoint must replace the history that the later limit could never
+        // hold.
+        for (int index = 0; index <= 600; index++) {
+            long revision = client.put("probe", index < 600 ? VALUE : value);
+            client.await(client.namespace
+                    .getRaw()
+                    .execute(Command.newBuilder()
+                            .setCompact(CompactRequest.newBuilder().setRevision(revision))
+                            .build()));
+        }
 
         for (String name : cluster.getNodeNames()) {
             ScriptedNode node = cluster.getNode(name);

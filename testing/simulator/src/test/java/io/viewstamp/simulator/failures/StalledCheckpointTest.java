@@ -50,7 +50,11 @@ class StalledCheckpointTest extends ScriptedFailureTest {
                 .orElseThrow();
         assertThat(listPrimaries()).contains(node);
         cluster.getNode(node).stallCheckpoints(180_000);
-        overwriteFor(60);
+        overwriteFor(50);
+        // A group moves its primary when a write has to wait for it.
+        IDLE_NAMESPACES.forEach(
+                name -> client.await(client.client.getNamespace(name).putAsync("key", "")));
+        overwriteFor(10);
         int expectedCount = countStartedViews();
 
         if (continuesWriting) {

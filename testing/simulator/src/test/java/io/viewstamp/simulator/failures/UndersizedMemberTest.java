@@ -43,10 +43,14 @@ class UndersizedMemberTest extends ScriptedFailureTest {
             }
             client.put("key0", node);
             assertThat(client.getValue("key799")).isEqualTo(VALUE);
+            cluster.waitUntil(
+                    "the member has recovered",
+                    () -> cluster.getStatus(node, ScriptedClient.NAMESPACE).getMembersList().stream()
+                            .noneMatch(member -> member.getStatus().equals("recovering")));
         }
     }
 
-    /** The undersized member takes part in group recoveries, whose log it can never fetch. */
+    /** The undersized member takes part in group recoveries, whose state it can never load. */
     @Test
     void namespaceServesAfterRandomReboots() {
         var random = new SplittableRandom(seed);
@@ -64,16 +68,29 @@ class UndersizedMemberTest extends ScriptedFailureTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void statusNamesTheMemberOnceTheQuorumNeedsIt(boolean isPrimaryKilled) {
-        assertThat(getWaitingFor()).isEmpty();
-
+    void namespaceServesWhileTheQuorumNeedsTheMember(boolean isPrimaryKilled) {
         cluster.getNode(isPrimaryKilled ? primary : backups.getLast()).kill();
-        cluster.waitUntil(
-                "the status names the member",
-                () -> getWaitingFor().startsWith("memory or disk space on " + undersized));
+
+        client.put("key0", "value");
+
+        assertThat(getWaitingFor()).isEmpty();
+        assertThat(cluster.getStatus(undersized, ScriptedClient.NAMESPACE).getMembersList())
+                .anyMatch(member -> member.getNode().equals(undersized)
+                        && member.getStatus().equals("unloaded"));
+    }
+
+    @Test
+    void statusNamesTheMembersIfNoneCanLoadTheState() {
+        for (String node : List.of(primary, backups.getLast())) {
+            cluster.getNode(node).setLimits(LIMITS);
+            cluster.getNode(node).reboot();
+        }
+
+        cluster.waitUntil("the status names the members", () -> getWaitingFor().startsWith("memory on n1, n2, n3"));
         assertThat(getWaitingFor()).contains("-Xmx");
 
-        cluster.restartWithLimits(new ResourceLimits(1 << 30, 1 << 24, 1 << 24, 1000), List.of(undersized));
+        cluster.getNode(undersized).setLimits(ResourceLimits.UNLIMITED);
+        cluster.getNode(undersized).reboot();
         client.put("key0", "value");
         assertThat(getWaitingFor()).isEmpty();
     }

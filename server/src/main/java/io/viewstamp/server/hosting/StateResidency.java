@@ -1,0 +1,140 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.replication.ReceiveWindow;
+import io.viewstamp.replication.Replica;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.budget.MemoryLedger;
+import io.viewstamp.server.capacity.GroupMemory;
+import io.viewstamp.server.replica.GroupCheckpoints;
+import io.viewstamp.server.replica.HostedState;
+import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.server.transport.UnloadedNotice;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when the state of a replica leaves the memory and returns, and looks after the replica in between. An unloaded
+ * replica votes and acknowledges from its disk. It cannot serve or write a checkpoint, so it hands over the primary role,
+ * and takes the primary's checkpoints. See journal/decisions/memory-allocations.md.
+ */
+final class StateResidency {
+    private static final long NOTICE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NOTICE_LIFETIME_NANOS = 3 * NOTICE_INTERVAL_NANOS;
+
+    /** Longer than a view change. */
+    private static final long UNAVAILABLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final HostedGroup group;
+    private final MemoryLedger ledger;
+    private final GroupMemory memory;
+    private final HostedState state;
+    private final GroupCheckpoints checkpoints;
+
+    /** Each failed load takes all free memory for a moment. */
+    private final Backoff loadBackoff = new Backoff(NOTICE_INTERVAL_NANOS, TimeUnit.MINUTES.toNanos(1));
+
+    /** On a primary: the time of the last notice of each unloaded backup. */
+    private final Map<String, Long> noticeNanosByMember = new TreeMap<>();
+
+    private long nextNoticeNanos;
+    private long nextLoadNanos;
+    private boolean wasAvailable = true;
+    private long unavailableSinceNanos;
+
+    StateResidency(
+            HostedGroup group,
+            MemoryLedger ledger,
+            GroupMemory memory,
+            HostedState state,
+            GroupCheckpoints checkpoints) {
+        this.group = group;
+        this.ledger = ledger;
+        this.memory = memory;
+        this.state = state;
+        this.checkpoints = checkpoints;
+        nextNoticeNanos = group.getNanoTime();
+        nextLoadNanos = nextNoticeNanos;
+    }
+
+    void tick(Replica replica, ReplicaReport report) {
+        long nowNanos = group.getNanoTime();
+        boolean isAvailable = report.status() == ReplicaStatus.NORMAL && group.isQuorumReachable();
+        unavailableSinceNanos = wasAvailable ? nowNanos : unavailableSinceNanos;
+        wasAvailable = isAvailable;
+        boolean isStalled = !isAvailable && nowNanos - unavailableSinceNanos >= UNAVAILABLE_TIMEOUT_NANOS;
+        memory.setGroupUnavailable(isStalled && !group.isQuorumReachable());
+        memory.updateAccount();
+        noticeNanosByMember.values().removeIf(nanos -> nowNanos - nanos >= NOTICE_LIFETIME_NANOS);
+        if (!state.isUnloaded()) {
+            if (isStalled && !group.isQuorumReachable()) {
+                unloadIfHistoryDelaysWrites();
+            }
+        } else if (nowNanos - nextNoticeNanos >= 0) {
+            nextNoticeNanos = nowNanos + NOTICE_INTERVAL_NANOS;
+            tickUnloaded(replica, report, nowNanos);
+        }
+    }
+
+    boolean isIdle() {
+        return !state.isUnloaded()
+                && noticeNanosByMember.isEmpty()
+                && (wasAvailable || memory.getUsage().historyBytes() < MemoryLedger.GRANULARITY_BYTES);
+    }
+
+    /** Only a logged compaction frees history, and a group without a quorum serves nothing from its state. */
+    private void unloadIfHistoryDelaysWrites() {
+        if (!state.isLoading()
+                && !state.isServing()
+                && ledger.getReceiveWindow() != ReceiveWindow.OPEN
+                && memory.getUsage().historyBytes()
+                        > 2 * ledger.getHistoryLimits().pinnedBytes()) {
+            state.unloadState(memory.getPeakBytes(), state.getService().getStateBytes());
+        }
+    }
+
+    private void tickUnloaded(Replica replica, ReplicaReport report, long nowNanos) {
+        long loadableBytes = group.isQuorumReachable()
+                ? memory.getLoadableBytes()
+                : Math.min(memory.getLoadableBytes(), ledger.getSpareBytes());
+        if (state.getRequiredBytes() <= loadableBytes && nowNanos - nextLoadNanos >= 0) {
+            nextLoadNanos = nowNanos + loadBackoff.getNextDelayNanos(nowNanos);
+            state.deferLoading(replica.getCheckpointOpNumber(), false, state.getRequiredBytes());
+            state.startLoader();
+        } else if (report.primary().equals(group.getNodeName())) {
+            group.transferPrimary(member -> !noticeNanosByMember.containsKey(member));
+        } else {
+            sendNotice(report.primary());
+            replica.requestCheckpoint();
+        }
+        checkpoints.rewriteIfRequested(replica);
+    }
+
+    private void sendNotice(String primary) {
+        if (group.getNodeLevel(primary) >= FeatureLevel.MEMORY_ALLOCATIONS) {
+            group.sendServingMessage(
+                    primary,
+                    ServingMessage.newBuilder()
+                            .setUnloadedNotice(UnloadedNotice.newBuilder()
+                                    .setLoadableBytes(memory.getLoadableBytes())
+                                    .setIsLogFull(group.getLogBytes()
+                                            >= ledger.getLogLimits().checkpointBytes())));
+        }
+    }
+
+    void onNotice(Replica replica, String member, UnloadedNotice notice) {
+        noticeNanosByMember.put(member, group.getNanoTime());
+        if (!state.isLoading()
+                && (notice.getIsLogFull() || memory.getUsage().getSnapshotBytes() <= notice.getLoadableBytes())) {
+            checkpoints.requestCheckpoint(replica);
+        }
+    }
+
+    /** Returns, on a primary, the backups that vote without the state. */
+    List<String> listUnloadedBackups() {
+        return List.copyOf(noticeNanosByMember.keySet());
+    }
+}
