@@ -14,9 +14,10 @@ public final class DiskReservations {
     private long writtenBytes;
     private long measuredBytes;
 
-// What the logs have added since the last measurement, and in the interval before, whose writes may still have been queued.
-private long logBytes;
-private long earlierLogBytes;
+    // What the logs have added since the last measurement, and in the interval before, whose writes may still have been
+    // queued.
+    private long logBytes;
+    private long earlierLogBytes;
 
     /** Calls {@code probe}, which may block, and returns its result. Calls must not overlap. */
     public DiskSpace measureDisk(Supplier<DiskSpace> probe) {
@@ -28,8 +29,8 @@ private long earlierLogBytes;
         synchronized (this) {
             disk = space;
             measuredBytes = earlierBytes;
-earlierLogBytes = logBytes;
-logBytes = 0;
+            earlierLogBytes = logBytes;
+            logBytes = 0;
         }
         return space;
     }
@@ -46,13 +47,13 @@ logBytes = 0;
         return fileBytes < disk.freeBytes() - getUnmeasuredBytes() - marginBytes;
     }
 
-synchronized long getUnmeasuredBytes() {
-return unwrittenBytes + writtenBytes - measuredBytes + earlierLogBytes + logBytes;
-}
+    synchronized long getUnmeasuredBytes() {
+        return unwrittenBytes + writtenBytes - measuredBytes + earlierLogBytes + logBytes;
+    }
 
-synchronized void addLogBytes(long bytes) {
-logBytes += bytes;
-}
+    synchronized void addLogBytes(long bytes) {
+        logBytes += bytes;
+    }
 
     /** Returns false if a file of this size would fill the disk even after the other files are complete. */
     public synchronized boolean canStoreFile(long fileBytes) {

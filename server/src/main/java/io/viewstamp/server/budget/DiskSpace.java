@@ -54,6 +54,6 @@ public record DiskSpace(long totalBytes, long freeBytes) {
             return ReceiveWindow.RESTRICTED;
         }
         // The WAL prepares a spare segment ahead of its writes.
-return segmentCount > 1 ? ReceiveWindow.CRITICAL : ReceiveWindow.CLOSED;
+        return segmentCount > 1 ? ReceiveWindow.CRITICAL : ReceiveWindow.CLOSED;
     }
 }

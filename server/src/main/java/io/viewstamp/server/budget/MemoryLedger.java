@@ -89,9 +89,6 @@ public final class MemoryLedger {
     private long correctionBytes;
     private DiskSpace disk = DiskSpace.UNLIMITED;
 
-
-
-
     private int lackingDiskSpaceCount;
     private long windowOpenNanos;
     private volatile long storageQueueBytes;
@@ -174,9 +171,7 @@ public final class MemoryLedger {
         plan = new MemoryPlan(
                 budget.getLimits().heapBytes(), usage, disk.getLogLimitBytes(replicaUsage.getSnapshotBytes()));
         window = plan.getReceiveWindow()
-                .narrowTo(disk.getReceiveWindow(
-                        segmentBytes,
-                        diskReservations.getUnmeasuredBytes()));
+                .narrowTo(disk.getReceiveWindow(segmentBytes, diskReservations.getUnmeasuredBytes()));
     }
 
     /** Adds to the state of {@code account} as much of {@code demand} as the node has room for. */
@@ -295,7 +290,6 @@ public final class MemoryLedger {
 
     public synchronized void setDiskSpace(DiskSpace space) {
         disk = space;
-        
     }
 
     /** Sets the size of the writes that wait for the WAL. */

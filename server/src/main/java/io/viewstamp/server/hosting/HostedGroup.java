@@ -120,7 +120,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         this.context = context;
         this.peers = resources.peers();
         this.resources = resources;
-this.ticks = resources.ticks().addEntry(this::tick, this::hasClients);
+        this.ticks = resources.ticks().addEntry(this::tick, this::hasClients);
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, resources.durability(), this::onDurable);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
