@@ -92,6 +92,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Memory, disks and overload
 
 - [Budgets of memory, disk and buffers](decisions/budgets.md)
+- [Logged allocations, receive windows and unloaded members](decisions/memory-allocations.md)
 - [Overload](decisions/overload.md)
 - Experiment: [Two suspected leaks of disk space](experiments/full-disk-leads.md)
 - Experiment: [Overload in simulated time](experiments/simulated-overload.md)
