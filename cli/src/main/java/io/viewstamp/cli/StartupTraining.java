@@ -81,6 +81,7 @@ final class StartupTraining {
             for (int index = 0; index < LARGE_VALUE_COUNT; index++) {
                 namespace.put("large", "x".repeat(LARGE_VALUE_BYTES));
             }
+            WorkerExitTraining.runTraining(addresses, client);
             Thread.sleep(LOG_TRIM_DELAY);
             int primaryIndex = NODES.indexOf(getGroup(client).getPrimary());
             servers.get(primaryIndex).abort();

@@ -236,6 +236,9 @@ public final class GuardedProcess {
         if (process.isAlive()) {
             return Stream.of(process.toHandle());
         }
+        if (hasOnlyChild(watchdog.getPid())) {
+            return Stream.empty();
+        }
         // A reaper that was killed leaves orphans. No descendant of the command can be in this JVM's session.
         int ownSessionId = Libc.getSessionId(ProcessHandle.current().pid());
         return ProcessHandle.current()
@@ -243,6 +246,22 @@ public final class GuardedProcess {
                 .filter(child -> child.pid() != watchdog.getPid()
                         && !inheritedProcesses.contains(child)
                         && Libc.getSessionId(child.pid()) != ownSessionId);
+    }
+
+    /** {@link ProcessHandle#children} reads every process of the host, and a crashed command's grants wait for that. */
+    private static boolean hasOnlyChild(long childPid) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                String children = Files.readString(thread.resolve("children")).strip();
+                if (!children.isEmpty() && !children.equals(Long.toString(childPid))) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException | UncheckedIOException e) {
+            // A thread has ended, and has passed its children to another.
+            return false;
+        }
     }
 
     /** The JDK reaps only the processes that it has started. */

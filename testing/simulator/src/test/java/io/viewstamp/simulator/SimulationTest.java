@@ -37,6 +37,8 @@ class SimulationTest {
                     "client.CAS.OK",
                     "client.LEAD.OK",
                     "client.WATCH_EVENT.OK",
+                    "agent.session_ended",
+                    "agent.wrong_report",
                     "shards.replaced",
                     "shards.stuck_worker",
                     "shards.load_move",

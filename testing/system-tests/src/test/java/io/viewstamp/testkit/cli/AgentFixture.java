@@ -145,11 +145,13 @@ abstract class AgentFixture {
 
     static TestSession openSession() {
         return openSession(
-                "default", ByteString.copyFrom(UUID.randomUUID().toString().substring(4), StandardCharsets.US_ASCII));
+                "default", 0, ByteString.copyFrom(UUID.randomUUID().toString().substring(4), StandardCharsets.US_ASCII));
     }
 
-    static TestSession openSession(String namespace, ByteString secret) {
+    /** A {@code sessionId} of 0 lets the namespace choose. */
+    static TestSession openSession(String namespace, long sessionId, ByteString secret) {
         OpenSessionRequest.Builder request = OpenSessionRequest.newBuilder()
+.setSessionId(sessionId)
                 .setTtlMillis(Duration.ofHours(1).toMillis())
                 .setSecretHash(ByteString.copyFrom(SessionSecrets.computeHash(secret)));
         SessionInfo info = getNamespace(namespace)

@@ -175,7 +175,7 @@ class AgentTest extends AgentFixture {
         cluster.createNamespace("restored", 3);
         ByteString secret = openSession().secret();
         AgentProcess agent = startAgent();
-        TestSession old = openSession("restored", secret);
+        TestSession old = openSession("restored", 0, secret);
         Process worker = startScript(REGISTER_AND_WAIT, old);
         agent.sendSignal(Signal.STOP);
         killProcess(worker);
@@ -186,9 +186,8 @@ class AgentTest extends AgentFixture {
             cli.run("namespace delete restored --yes").getText();
             cli.run("restore " + backup + " -n restored").getText();
         }
-        // Even the secret is the same.
-        TestSession successor = openSession("restored", secret);
-        assertThat(successor.info().getSessionId()).isEqualTo(old.info().getSessionId());
+        // Even the id and the secret are the same.
+        TestSession successor = openSession("restored", old.info().getSessionId(), secret);
 
         agent.sendSignal(Signal.CONT);
 
