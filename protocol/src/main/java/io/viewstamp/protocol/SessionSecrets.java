@@ -1,5 +1,6 @@
 package io.viewstamp.protocol;
 
+import java.security.SecureRandom;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -10,6 +11,12 @@ public final class SessionSecrets {
     public static final int HASH_BYTES = 32;
 
     private SessionSecrets() {}
+
+    public static ByteString createSecret() {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return ByteString.copyFrom(secret);
+    }
 
     public static byte[] computeHash(ByteString secret) {
         try {

@@ -77,14 +77,16 @@ final class JoinCommand extends ClientCommand {
     private final CompletableFuture<Signal> stopSignal = new CompletableFuture<>();
     private OptionalInt exitCode = OptionalInt.empty();
     private TreeToken treeToken = TreeToken.NONE;
+    private CrashReporter crashReporter = new CrashReporter(null);
     private @Nullable Member latestMember;
 
     @Override
     protected ClientBuilder createClientBuilder() {
         treeToken = TreeToken.create(getTerminal().environment());
+        crashReporter = new CrashReporter(treeToken.getRegistrar());
         // Each release blocks a thread until COMMAND answers.
         return super.createClientBuilder()
-                .sessionRegistrar(treeToken.getRegistrar())
+                .sessionRegistrar(crashReporter)
                 .driftMarginFraction(WorkerProcess.DRIFT_MARGIN)
                 .callbackExecutor(Thread::startVirtualThread);
     }
@@ -200,6 +202,8 @@ final class JoinCommand extends ClientCommand {
         boolean isReplaced = member != null && member.membership().isReplaced();
         boolean isRevoked = !isReplaced && !isStopping();
         if (!stopSignal.isDone() && !isReplaced && exitCode.orElse(ExitCode.SUCCESS) != ExitCode.SUCCESS) {
+            started.join().terminateTree();
+            crashReporter.reportCrash(client.getNamespace(getNamespaceName()));
             leaveAfterFailure();
         }
         CompletableFuture<Void> closed = client.closeAsync();

@@ -14,7 +14,6 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -36,7 +35,6 @@ public final class AgentRegistrar implements SessionRegistrar {
 
     private final Path socket;
     private final String treeToken;
-    private final SecureRandom random = new SecureRandom();
 
     // Guarded by this.
     private final Set<ReportExitRequest> sessions = new HashSet<>();
@@ -63,9 +61,7 @@ public final class AgentRegistrar implements SessionRegistrar {
 
     @Override
     public ByteString createSecret() {
-        byte[] secret = new byte[SessionSecrets.SECRET_BYTES];
-        random.nextBytes(secret);
-        return ByteString.copyFrom(secret);
+        return SessionSecrets.createSecret();
     }
 
     @Override
