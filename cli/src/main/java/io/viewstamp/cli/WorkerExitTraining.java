@@ -40,7 +40,9 @@ final class WorkerExitTraining implements SessionRegistrar {
                 .joinShardSet(SHARD_SET, SHARD_COUNT, "second", createListener(secondGrants));
         client.getNamespace(NamespaceNames.DEFAULT)
                 .getRaw()
-                .call(Request.newBuilder().setReportExit(registrar.report.join()).build())
+                .call(Request.newBuilder()
+                        .setReportExit(registrar.report.join())
+                        .build())
                 .join();
         secondGrants.acquire(SHARD_COUNT);
         membership.leaveAfterFailureAsync().join();

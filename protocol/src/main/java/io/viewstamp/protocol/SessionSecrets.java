@@ -1,9 +1,9 @@
 package io.viewstamp.protocol;
 
-import java.security.SecureRandom;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 
 /** The secret that lets an agent end one session, and the hash that the session stores. */
 public final class SessionSecrets {

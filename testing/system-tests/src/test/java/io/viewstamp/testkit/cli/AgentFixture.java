@@ -145,13 +145,15 @@ abstract class AgentFixture {
 
     static TestSession openSession() {
         return openSession(
-                "default", 0, ByteString.copyFrom(UUID.randomUUID().toString().substring(4), StandardCharsets.US_ASCII));
+                "default",
+                0,
+                ByteString.copyFrom(UUID.randomUUID().toString().substring(4), StandardCharsets.US_ASCII));
     }
 
     /** A {@code sessionId} of 0 lets the namespace choose. */
     static TestSession openSession(String namespace, long sessionId, ByteString secret) {
         OpenSessionRequest.Builder request = OpenSessionRequest.newBuilder()
-.setSessionId(sessionId)
+                .setSessionId(sessionId)
                 .setTtlMillis(Duration.ofHours(1).toMillis())
                 .setSecretHash(ByteString.copyFrom(SessionSecrets.computeHash(secret)));
         SessionInfo info = getNamespace(namespace)
