@@ -39,7 +39,7 @@ Other loads were measured only at load averages of 46 to 78. One sequential call
 of three etcd members, and 0.4 to 3.3 times the gets. Against one etcd member, which writes a third of the bytes, the puts were 0.2 to 0.5 times.
 
 **A wrong guess.** On the overloaded machine the median read took 20 ms with 64 to 1,024 calls in flight. That is the delay before a ping, so I suspected a lost wake-up in the client. A trace of its system calls showed that
-it sent at once, and that the node answered every 10 ms. That is the limit of the server's `LoopPacer` for a loop that waits for a core, and a read needs two iterations. A build without that sleep made 67,000 to 70,000 puts
+it sent at once, and that the node answered every 10 ms. That is the limit of the server's `LoopPacer` for a loop that waits for a core, and a read seems to need two iterations. A build without that sleep made 67,000 to 70,000 puts
 and 119,000 to 133,000 gets, but the load had fallen to 30 by then, so it confirms nothing. Whether the sleep costs a single pipelining client most of its rate under contention remains to be measured.
 
 **No gain.** The trace also showed many writes of a single request. A `runtime.Gosched` before each write gave 80, 76 and 57 thousand puts against 74, 68 and 60, and 116, 119 and 105 thousand gets against 135, 113 and 82. It was removed.
