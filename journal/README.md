@@ -30,6 +30,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [What happens after a leadership deadline passes](decisions/client-leadership.md)
 - [Packaging the client for applications](decisions/client-packaging.md)
 - [Which member a client uses, and what remains of a failover](decisions/client-policy.md)
+- [The Go client](decisions/go-client.md)
 - [The Python client](decisions/python-client.md)
 - Experiment: [The cost of separate, mostly idle clients](experiments/separate-clients.md)
 
