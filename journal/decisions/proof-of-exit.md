@@ -54,6 +54,8 @@ in place of the token. What remains without a proof is SIGKILL for all processes
 
 **The benchmark's `kill` phase changed for this.** Under `shards join` it killed the reaper and the watchdog too. It now kills the supervisor and the application, and `kill-all` keeps the earlier fault.
 
+When the command crashes, `shards join` sends the report itself, with or without an agent. [The measurements](../experiments/agent-kills.md) give the reason.
+
 ## Health checks
 
 `--wait-ready` starts the command before the join. Heartbeats are timed in the JVM and not by the watchdog, and count only the time in which the JVM runs: after its own pause, an answer may lie
@@ -77,6 +79,8 @@ Resident size of an agent after one report, without TLS, in MiB. One run each.
 | With unpooled buffers | 63.4 | 45.1 |
 | That with C1 instead of `-Xint` | 68.3 | 49.2 |
 | With a heap that shrinks at once, and an early full collection (chosen) | 62.2 | 43.7 |
+
+With TLS the chosen options take 73.1 MiB, 52.1 of them private.
 
 The wrong guess was that the archive saves memory. It holds the node's classes too, 56 MiB, and relocation or fault-around makes all of it resident. What remains is 3,600 classes (25 MiB), the JVM's own
 code (15 MiB, shared with other JVMs) and 9 MiB of heap. A much smaller agent would need its own client without Netty and protobuf, which would repeat the routing, retries and TLS.
