@@ -22,6 +22,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Supervised commands
 
 - [Ending the command of `elect` in time](decisions/elect-watchdog.md)
+- Experiment: [Killed workers beside an agent](experiments/agent-kills.md)
 
 ## Clients
 
