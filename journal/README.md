@@ -70,6 +70,8 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [Failures inside a node](experiments/node-failures.md)
 - Experiment: [Power loss on separate machines](experiments/power-loss.md)
 - Experiment: [Recovery time under full load](experiments/recovery-time.md)
+- Experiment: [Repairing many small replicas](experiments/repair-speed.md)
+- Experiment: [Where a restart spends its time](experiments/restart-time.md)
 - Experiment: [Retransmission in state transfer](experiments/state-transfer-probes.md)
 
 ## Membership, placement and upgrades
@@ -103,6 +105,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 - [Continuous backups](decisions/continuous-backup.md)
 - [Flat requests and batched gets](decisions/flat-requests.md)
+- [Groups without work](decisions/idle-groups.md)
 - [An atomic increment](decisions/increment.md)
 - [One shard count for workers that hash keys](decisions/key-hashing.md)
 - [Balancing shards by load](decisions/load-balancing.md)
