@@ -35,7 +35,7 @@ loops. In the steady state it used 6.8 cores. The routers' JVMs also lacked the 
 
 1. The client's timer maintains the standby connection and the preferred member of a namespace with streams.
 2. The standby is the first member other than the one in use. A failed attempt is repeated after 3 s with another member.
-3. After the handover of its primaries, a stopping node sends `node_stopping` to its clients, 2,000 a second or all within 3 s. A client keeps using the node until it has a
+3. After the handover of its primaries, a stopping node sends `node_stopping` to its clients, 1,000 a second or all within 6 s. A client keeps using the node until it has a
    connection to another member, moves its streams, and closes the connection. The node stops when all have left, or none has left for 1 s.
 
 | Option | Why not |

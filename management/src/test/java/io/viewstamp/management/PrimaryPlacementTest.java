@@ -109,6 +109,24 @@ class PrimaryPlacementTest {
     }
 
     @Test
+    void handoverTransfersTheBusiestGroupsFirstAndFewAtATime() {
+        TestCluster cluster = TestCluster.create(5, 3, 300);
+        TestNode stopping = cluster.getNode(0);
+        stopping.manager.setBalancerPaused(true);
+        List<Group> ledRanking = startZipfLoad(cluster, 0).stream()
+                .filter(group -> group.primary.equals(stopping.name))
+                .toList();
+        cluster.runFor(ofSeconds(20));
+
+        stopping.manager.handOver(() -> {});
+        cluster.runFor(ofMillis(20));
+
+        assertThat(ledRanking.getFirst().primary).isNotEqualTo(stopping.name);
+        assertThat(listLedGroups(cluster, stopping)).hasSizeGreaterThanOrEqualTo(ledRanking.size() - 8);
+        cluster.runUntil(ofMillis(500), () -> listLedGroups(cluster, stopping).isEmpty());
+    }
+
+    @Test
     void handoverGivesBusyGroupsToTheirSuccessorsUnlessThoseAreWarmingUp() {
         TestCluster cluster = TestCluster.create(5, 6, 60);
         cluster.getNode(0).manager.setBalancerPaused(true);

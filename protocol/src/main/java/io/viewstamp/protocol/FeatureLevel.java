@@ -126,7 +126,7 @@ public final class FeatureLevel {
     /** A session stores the hash of a secret, with which report_exit ends it. */
     public static final int EXIT_REPORTS = 4;
 
-    /** A client is told that its node is stopping, or that another node is unreachable. */
+    /** A client is told that its node is stopping. */
     public static final int NODE_NOTICES = 4;
 
     /** The entry allocation limits the heap of the state, and nodes exchange reservations and receive windows. */

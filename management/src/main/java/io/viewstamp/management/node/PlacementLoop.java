@@ -19,6 +19,12 @@ final class PlacementLoop {
     private static final long HANDOVER_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     private static final long HANDOVER_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
+    /** Simultaneous view changes delay each other, so the busiest groups are transferred in batches of this size. */
+    private static final int MIN_HANDOVER_BATCH_SIZE = 8;
+
+    /** Later batches are this fraction of the groups transferred so far, so that thousands fit the timeout. */
+    private static final int HANDOVER_GROWTH_DIVISOR = 4;
+
     private final ManagerHost host;
     private final ReplicaSupervisor supervisor;
     private final MoveCoordinator coordinator;
@@ -67,9 +73,11 @@ final class PlacementLoop {
         if (handingOver) {
             Map<Long, LedGroup> groups = supervisor.getLedGroups().getGroupsById();
             handedOverGroupIds.addAll(groups.keySet());
+            int batchSize = Math.max(
+                    MIN_HANDOVER_BATCH_SIZE, (handedOverGroupIds.size() - groups.size()) / HANDOVER_GROWTH_DIVISOR);
             // The view changes need this node's answers, so it waits for them to end. It also waits for a transfer
             // that is not possible yet, because a backup is catching up or gossip has not arrived.
-            if (!coordinator.transferAllPrimaries(groups)
+            if (!coordinator.transferAllPrimaries(groups, batchSize)
                     && !supervisor.isAnyServingWithBackups()
                     && !supervisor.isAnyChanging(handedOverGroupIds)) {
                 completeHandover();

@@ -16,6 +16,7 @@ import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.PermitKind;
 import io.viewstamp.management.wire.PermitRequest;
 import io.viewstamp.management.wire.PermitResponse;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -172,16 +173,23 @@ public final class MoveCoordinator {
         isSearchCycleSettled = true;
     }
 
-    /** Replaces all other moves by primary transfers. Returns false if none is in progress or possible. */
-    public boolean transferAllPrimaries(Map<Long, LedGroup> groups) {
+    /**
+     * Replaces all other moves by primary transfers, and starts up to {@code maxStartCount} more, the busiest groups first.
+     * Returns false if none is in progress or possible.
+     */
+    public boolean transferAllPrimaries(Map<Long, LedGroup> groups, int maxStartCount) {
         for (Move move : List.copyOf(moves.values())) {
             if (move.step.action() == Action.RECONFIGURE) {
                 abandonMove(move);
             }
         }
         continueMoves(groups);
-        for (LedGroup group : groups.values()) {
-            if (!moves.containsKey(group.getGroupId())) {
+        int maxMoveCount = moves.size() + maxStartCount;
+        List<LedGroup> busiestFirst = groups.values().stream()
+                .sorted(Comparator.comparingLong(group -> -cluster.directory().getRequestRate(group.getGroupId())))
+                .toList();
+        for (LedGroup group : busiestFirst) {
+            if (moves.size() < maxMoveCount && !moves.containsKey(group.getGroupId())) {
                 startMove(repairPlanner.planTransfer(group, Reason.DRAIN, group.getBackups()));
             }
         }

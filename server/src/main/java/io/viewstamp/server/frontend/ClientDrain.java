@@ -21,10 +21,10 @@ public final class ClientDrain {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** The notices are paced, because each client reopens its streams on another node and may need a handshake. */
-    private static final int MIN_NOTICES_PER_STEP = 40;
+    private static final int MIN_NOTICES_PER_STEP = 20;
 
     /** A node with many clients sends more notices per step, so that it needs no more steps than this. */
-    private static final int MAX_NOTICE_STEP_COUNT = 150;
+    private static final int MAX_NOTICE_STEP_COUNT = 300;
 
     /** A client stays if it ignores the notice or reaches no other member, so the drain ends this long after the last one left. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

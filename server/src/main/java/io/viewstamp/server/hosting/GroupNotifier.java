@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Passes an event that concerns a whole node to every group of a loop. Each group may answer with messages or a view
@@ -17,7 +18,18 @@ final class GroupNotifier {
     private static final int MAX_IMMEDIATE_GROUP_COUNT = 512;
     private static final int MAX_GROUPS_PER_TICK = 128;
 
+    /** The view changes of this many groups delay nothing. */
+    private static final int MAX_IMMEDIATE_FAILOVER_COUNT = 16;
+
+    /** After a failure, covers the view changes of the groups in use, and the backlog of their requests. */
+    private static final int FAILOVER_DELAY_TICKS = 15;
+
+    /** The other groups then follow over at least this many ticks. */
+    private static final int FAILOVER_SPREAD_TICKS = 50;
+
     private final SequencedMap<HostedGroup, Set<Consumer<HostedGroup>>> eventsByGroup = new LinkedHashMap<>();
+    private int remainingDelayTicks;
+    private int groupsPerTick = MAX_GROUPS_PER_TICK;
 
     /** A connection to or from {@code node} was established. Equal events that wait for one group are delivered once. */
     record Connection(String node) implements Consumer<HostedGroup> {
@@ -30,8 +42,28 @@ final class GroupNotifier {
     static final Consumer<HostedGroup> REACHABILITY_CHANGE = HostedGroup::onReachabilityChanged;
 
     void notifyGroups(Collection<HostedGroup> groups, Consumer<HostedGroup> event) {
+        deliverOrQueue(groups, event, _ -> groups.size() <= MAX_IMMEDIATE_GROUP_COUNT);
+        remainingDelayTicks = 0;
+        groupsPerTick = MAX_GROUPS_PER_TICK;
+    }
+
+    /** A node has become unreachable. The view changes of unused groups must not delay those that clients wait for. */
+    void notifyOfFailure(Collection<HostedGroup> groups) {
+        if (!hasPendingEvents()) {
+            remainingDelayTicks = FAILOVER_DELAY_TICKS;
+        }
+        deliverOrQueue(
+                groups,
+                REACHABILITY_CHANGE,
+                group -> groups.size() <= MAX_IMMEDIATE_FAILOVER_COUNT
+                        || (groups.size() <= MAX_IMMEDIATE_GROUP_COUNT && group.wasRecentlyAwake()));
+        groupsPerTick = Math.min(MAX_GROUPS_PER_TICK, Math.ceilDiv(eventsByGroup.size(), FAILOVER_SPREAD_TICKS));
+    }
+
+    private void deliverOrQueue(
+            Collection<HostedGroup> groups, Consumer<HostedGroup> event, Predicate<HostedGroup> isImmediate) {
         for (HostedGroup group : groups) {
-            if (groups.size() <= MAX_IMMEDIATE_GROUP_COUNT || group.hasClients()) {
+            if (group.hasClients() || isImmediate.test(group)) {
                 event.accept(group);
             } else {
                 eventsByGroup
@@ -47,7 +79,11 @@ final class GroupNotifier {
 
     /** Called on each tick of the loop. */
     void notifyNextGroups() {
-        for (int count = 0; count < MAX_GROUPS_PER_TICK && hasPendingEvents(); count++) {
+        if (remainingDelayTicks > 0) {
+            remainingDelayTicks--;
+            return;
+        }
+        for (int count = 0; count < groupsPerTick && hasPendingEvents(); count++) {
             Map.Entry<HostedGroup, Set<Consumer<HostedGroup>>> next = eventsByGroup.pollFirstEntry();
             next.getValue().forEach(event -> event.accept(next.getKey()));
         }

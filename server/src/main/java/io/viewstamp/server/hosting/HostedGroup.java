@@ -62,6 +62,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, CapacityHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+    private static final long RECENT_USE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Of a checkpoint with the smallest keys. */
     private static final int MAX_HEAP_TO_FILE_RATIO = 3;
@@ -96,6 +97,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     private @Nullable ReplicaReport report;
     private long notifiedSequence;
+    private long lastTickNanos;
     private boolean statusChanged;
     private boolean flushDeferred;
     private boolean isTicking;
@@ -422,6 +424,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         }
     }
 
+    boolean wasRecentlyAwake() {
+        return loop.getNanoTime() - lastTickNanos < RECENT_USE_NANOS;
+    }
+
     void onReachabilityChanged() {
         callReplica(Replica::onReachabilityChanged);
         requests.resume();
@@ -448,6 +454,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     /** Returns the result of {@link #getTickDelayMillis} after the tick. */
     private long tick() {
         context.observer().onGroupTicked(groupId);
+        lastTickNanos = loop.getNanoTime();
         markReportOutdated();
         runTimers();
         long delayMillis = getTickDelayMillis();

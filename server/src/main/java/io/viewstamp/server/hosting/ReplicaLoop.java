@@ -394,8 +394,13 @@ public final class ReplicaLoop implements GroupOwner {
     }
 
     void setReachable(String node, boolean reachable) {
-        if (peers.setReachable(node, reachable)) {
+        if (!peers.setReachable(node, reachable)) {
+            return;
+        }
+        if (reachable) {
             notifier.notifyGroups(groups.values(), GroupNotifier.REACHABILITY_CHANGE);
+        } else {
+            notifier.notifyOfFailure(groups.values());
         }
     }
 

@@ -7,6 +7,7 @@ import io.viewstamp.client.Leadership;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.statemachine.NamespaceOptions;
@@ -86,6 +87,42 @@ class IdleGroupTest extends ScriptedFailureTest {
         cluster.runForMillis(MINUTE_MILLIS);
         assertThat(listNamespaces("n1")).allMatch(Groups::isHealthy);
         assertThat(countTicksInAMinute()).isZero();
+    }
+
+    @Test
+    void namespacesInUseChangeTheirViewsBeforeIdleOnes() {
+        startCluster();
+        createNamespaces();
+        cluster.runForMillis(MINUTE_MILLIS);
+        client.put("key", "old");
+        String failedNode = client.findPrimary();
+        List<String> survivors = cluster.getNodeNames().stream()
+                .filter(node -> !node.equals(failedNode))
+                .toList();
+        NamespaceStatus idle = listNamespaces(failedNode).stream()
+                .filter(status -> status.getPrimary().equals(failedNode) && status.getName().startsWith("ns"))
+                .reduce((_, last) -> last)
+                .orElseThrow();
+        cluster.runForMillis(10_000);
+        client.put("key", "old");
+        int initialCount = countStartedViews(survivors);
+        long faultMillis = cluster.getNowMillis();
+
+        cluster.getNode(failedNode).kill();
+        client.put("key", "new");
+        client.await(client.client.getNamespace(idle.getName()).getAsync("key"));
+
+        assertThat(cluster.getNowMillis() - faultMillis).isLessThan(250);
+        // These two, and perhaps the catalog.
+        assertThat(countStartedViews(survivors) - initialCount).isBetween(2, 3);
+        cluster.runForMillis(1_500);
+        assertThat(listNamespaces(survivors.getFirst())).allMatch(NamespaceStatus::getServing);
+    }
+
+    private int countStartedViews(List<String> nodes) {
+        return nodes.stream()
+                .mapToInt(node -> cluster.getNode(node).countEvents(ProtocolEvent.VIEW_STARTED))
+                .sum();
     }
 
     @Test
