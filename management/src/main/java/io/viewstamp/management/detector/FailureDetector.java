@@ -10,7 +10,6 @@ import io.viewstamp.management.Watch;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.Heartbeat;
-import io.viewstamp.timing.DecayingPeak;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,14 +35,10 @@ public final class FailureDetector {
     private static final long SYNC_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long NOTABLE_SYNC_NANOS = MILLISECONDS.toNanos(50);
-    private static final long DELAY_HALF_LIFE_NANOS = SECONDS.toNanos(30);
-
-    /** A longer delay was an outage. Learning from it would slow the detection of the next outage. */
-    private static final long MAX_DELAY_SAMPLE_NANOS = SECONDS.toNanos(1);
 
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
-    private static final int POLLS_PER_TICK = 4;
-    private static final int MIN_STALL_POLLS = 2;
+    private static final int POLLS_PER_TICK = 8;
+    private static final int MIN_STALL_POLLS = 4;
     private static final int STALL_TO_DELAY_RATIO = 3;
     private static final int SLOW_INTERVAL_TICKS = 10;
     private static final int URGENT_INTERVAL_TICKS = 3;
@@ -54,7 +49,7 @@ public final class FailureDetector {
 
     private final class Peer {
         final String name;
-        final DecayingPeak delay = new DecayingPeak(DELAY_HALF_LIFE_NANOS);
+        final DelayPeaks delay = new DelayPeaks();
         final TrafficProbe probe = new TrafficProbe(minStallNanos, host.getNanoTime());
         final SyncHistory syncs = new SyncHistory();
         boolean loopStalled;
@@ -95,7 +90,7 @@ public final class FailureDetector {
     private final long minStallNanos;
     private final long slowTimeoutNanos;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private final DecayingPeak ownDelay = new DecayingPeak(DELAY_HALF_LIFE_NANOS);
+    private final DelayPeaks ownDelay = new DelayPeaks();
     private final SyncHistory ownSyncs = new SyncHistory();
     private final String ownName;
     private Set<String> slowDiskNodes = Set.of();
@@ -104,6 +99,7 @@ public final class FailureDetector {
     private long nextTickNanos;
     private long nextPollNanos;
     private long pauseEndNanos;
+    private long pollCount;
 
     /** Calls {@code onVerdictChanged} when {@link #isFailed} or {@link #isWatched} changes for a node. */
     public FailureDetector(
@@ -199,13 +195,13 @@ public final class FailureDetector {
         long nowNanos = host.getNanoTime();
         Peer peer = peers.computeIfAbsent(sender, Peer::new);
         if (peer.promisedNanos == tickNanos) {
-            addDelaySample(peer.delay, nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
+            peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
         }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
         // While the poll was overdue, this node was stalled, and not necessarily the peer.
         peer.probe.cancel(nowNanos - Math.max(0, nowNanos - nextPollNanos));
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
-            addDelaySample(peer.delay, peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
+            peer.delay.addSample(peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
         }
         long previousRequestNanos = getRequestedNanos(peer, nowNanos);
         peer.lastHeartbeatNanos = nowNanos;
@@ -310,6 +306,7 @@ public final class FailureDetector {
     private long runProbes(long nowNanos) {
         boolean pollDue = nowNanos - nextPollNanos >= 0;
         if (pollDue) {
+            pollCount++;
             nextPollNanos = nowNanos + tickNanos / POLLS_PER_TICK;
         }
         long delayNanos = nextTickNanos - nowNanos;
@@ -318,7 +315,9 @@ public final class FailureDetector {
                 peer.probe.cancel(nowNanos);
                 continue;
             }
-            if (pollDue && peer.probe.onPoll(host.pollTraffic(peer.name), nowNanos)) {
+            // On most links, a gap as short as one poll interval is usual.
+            boolean isPolled = pollDue && (pollCount % 2 == 0 || peer.probe.hasContinuousTraffic());
+            if (isPolled && peer.probe.onPoll(host.pollTraffic(peer.name), nowNanos)) {
                 sendHeartbeat(peer, Heartbeat.Cause.PROBE, nowNanos);
             }
             delayNanos = Math.min(delayNanos, nextPollNanos - nowNanos);
@@ -354,22 +353,16 @@ public final class FailureDetector {
     private long computeTypicalDelay(@Nullable Peer excluded, long nowNanos) {
         long[] peaksNanos = peers.values().stream()
                 .filter(peer -> !peer.equals(excluded) && peer.urgency == Watch.PRIMARY)
-                .mapToLong(peer -> peer.delay.getPeakNanos(nowNanos))
+                .mapToLong(peer -> peer.delay.getCurrentNanos(nowNanos))
                 .sorted()
                 .toArray();
         return Math.max(
-                ownDelay.getPeakNanos(nowNanos), peaksNanos.length == 0 ? 0 : peaksNanos[peaksNanos.length / 2]);
-    }
-
-    private static void addDelaySample(DecayingPeak peak, long delayNanos, long nowNanos) {
-        if (delayNanos <= MAX_DELAY_SAMPLE_NANOS) {
-            peak.addSample(delayNanos, nowNanos);
-        }
+                ownDelay.getCurrentNanos(nowNanos), peaksNanos.length == 0 ? 0 : peaksNanos[peaksNanos.length / 2]);
     }
 
     /** Heartbeats may wait unread while this node does not run, so that time never counts against a peer. */
     private void compensateOwnDelay(long delayNanos, long nowNanos) {
-        addDelaySample(ownDelay, delayNanos, nowNanos);
+        ownDelay.addSample(delayNanos, nowNanos);
         if (delayNanos < tickNanos / 10) {
             return;
         }
@@ -388,7 +381,7 @@ public final class FailureDetector {
         if (intervalNanos == 0) {
             return slowTimeoutNanos;
         }
-        long peakNanos = Math.max(peer.delay.getPeakNanos(nowNanos), ownDelay.getPeakNanos(nowNanos));
+        long peakNanos = Math.max(peer.delay.getLongTermNanos(nowNanos), ownDelay.getLongTermNanos(nowNanos));
         long baseNanos = Math.min(TICKS_PER_FAILURE_TIMEOUT * intervalNanos, intervalNanos + slowTimeoutNanos / 2);
         return Math.max(baseNanos, intervalNanos + peakNanos * 3 / 2);
     }

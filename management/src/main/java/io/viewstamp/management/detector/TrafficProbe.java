@@ -15,6 +15,8 @@ final class TrafficProbe {
     /** A gap after fewer consecutive polls with traffic is usual on a lightly used link. */
     private static final int MIN_BUSY_POLL_COUNT = 3;
 
+    private static final int MIN_CONTINUOUS_POLL_COUNT = 20;
+
     private final long minStallNanos;
     private final BaseRoundTrip roundTrip = new BaseRoundTrip(ROUND_TRIP_GROWTH_MILLIS_PER_SECOND);
     private long busyPollCount;
@@ -67,6 +69,11 @@ final class TrafficProbe {
         }
         roundTrip.addSample(sampleNanos, nowNanos);
         return sampleNanos - roundTrip.getNanos();
+    }
+
+    /** Returns true if the link has had traffic at each of many polls, so that even a short gap is unusual. */
+    boolean hasContinuousTraffic() {
+        return busyPollCount >= MIN_CONTINUOUS_POLL_COUNT;
     }
 
     boolean isPending() {

@@ -105,6 +105,20 @@ class DetectionTest extends ScriptedFailureTest {
     }
 
     @Test
+    void earlierPausesOfAllNodesDelayTheViewChangeOnlyForSeconds() {
+        startCluster();
+        writeFor(2_000);
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).pause(150));
+        writeFor(15_000);
+        int initialCount = countViewChanges();
+
+        cluster.getNode(client.findPrimary()).pause(10_000);
+        writeFor(85);
+
+        assertThat(countViewChanges()).isGreaterThan(initialCount);
+    }
+
+    @Test
     void earlierPauseOfOneBackupDoesNotDelayTheViewChange() {
         startCluster();
         writeFor(2_000);
