@@ -321,7 +321,7 @@ public final class FailureDetector {
                 sendHeartbeat(peer, Heartbeat.Cause.PROBE, nowNanos);
             }
             delayNanos = Math.min(delayNanos, nextPollNanos - nowNanos);
-            if (peer.probe.isPending() && nowNanos - peer.probe.getDeadlineNanos(0) >= 0) {
+            if (peer.probe.isPending()) {
                 long remainingNanos = peer.probe.getDeadlineNanos(computeToleratedStall(peer, nowNanos)) - nowNanos;
                 if (remainingNanos > 0) {
                     delayNanos = Math.min(delayNanos, remainingNanos);

@@ -39,9 +39,12 @@ final class TrafficProbe {
         boolean silent = traffic == Traffic.AWAITED
                 || (traffic == Traffic.NONE
                         && (busyPollCount >= MIN_BUSY_POLL_COUNT || getEarlierStallNanos(nowNanos) > 0));
-        busyPollCount = traffic == Traffic.RECEIVED ? busyPollCount + 1 : 0;
-        if (busyPollCount > 0) {
+        if (traffic == Traffic.RECEIVED) {
+            busyPollCount++;
             cancel(nowNanos);
+        } else {
+            // After one short gap, a link that had continuous traffic still counts as busy.
+            busyPollCount = hasContinuousTraffic() ? MIN_BUSY_POLL_COUNT : 0;
         }
         if (pending || !(silent || (!roundTrip.hasSample() && !probedBefore))) {
             return false;

@@ -109,10 +109,12 @@ class DetectionTest extends ScriptedFailureTest {
         startCluster();
         writeFor(2_000);
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).pause(150));
-        writeFor(15_000);
+        writeFor(14_000);
+        String currentPrimary = client.findPrimary();
+        writeFor(1_000);
         int initialCount = countViewChanges();
 
-        cluster.getNode(client.findPrimary()).pause(10_000);
+        cluster.getNode(currentPrimary).pause(10_000);
         writeFor(85);
 
         assertThat(countViewChanges()).isGreaterThan(initialCount);
