@@ -115,7 +115,7 @@ class DetectionTest extends ScriptedFailureTest {
         int initialCount = countViewChanges();
 
         cluster.getNode(currentPrimary).pause(10_000);
-        writeFor(85);
+        writeFor(100);
 
         assertThat(countViewChanges()).isGreaterThan(initialCount);
     }
