@@ -140,6 +140,9 @@ public interface GroupService {
     /** Returns this replica's counters, which may lag. */
     NamespaceInfo getInfo();
 
+    /** As {@link #getInfo}, in a time that does not grow with the shards. */
+    NamespaceInfo getInfoWithoutShardTotals();
+
     /** Returns what this replica has observed as the primary; null on a backup, and without shard sets. */
     @Nullable
     ShardStatistics computeShardStatistics();

@@ -568,15 +568,26 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     /** Returns null if no replica of this group has started yet. */
     @Nullable
     HostedReplica describe() {
+        return describe(GroupService::getInfoWithoutShardTotals);
+    }
+
+    /** As {@link #describe()}, with the figures of the shard sets, which only a status shows. It scans all shards. */
+    @Nullable
+    HostedReplica describeWithShards() {
+        return describe(service -> {
+            ShardStatistics statistics = service.computeShardStatistics();
+            return statistics == null
+                    ? service.getInfo()
+                    : service.getInfo().toBuilder().setShardStatistics(statistics).build();
+        });
+    }
+
+    private @Nullable HostedReplica describe(Function<GroupService, NamespaceInfo> infoReader) {
         NamespaceInfo[] info = {NamespaceInfo.getDefaultInstance()};
         runReplicaAction(running -> {
             report = running.getReport();
             if (!state.isLoading()) {
-                info[0] = state.getService().getInfo();
-                ShardStatistics statistics = state.getService().computeShardStatistics();
-                if (statistics != null) {
-                    info[0] = info[0].toBuilder().setShardStatistics(statistics).build();
-                }
+                info[0] = infoReader.apply(state.getService());
             } else {
                 report = copyWithoutServing(report, report.status());
             }
@@ -603,13 +614,13 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     @Nullable
     HostedReplica describeChange() {
         isReportOutdated = false;
-        return deleted ? null : describeWithCache();
+        return deleted ? null : describe();
     }
 
-    /** As {@link #describe}. Of a sleeping group, only the remaining time of a lock wait changes. */
+    /** As {@link #describeWithShards}. Of a sleeping group, only the remaining time of a lock wait changes. */
     @Nullable
     HostedReplica describeWithCache() {
-        HostedReplica description = cachedDescription == null ? describe() : cachedDescription;
+        HostedReplica description = cachedDescription == null ? describeWithShards() : cachedDescription;
         cachedDescription =
                 description == null || ticks.isAwake() || description.info().hasLockWait() ? null : description;
         return description;

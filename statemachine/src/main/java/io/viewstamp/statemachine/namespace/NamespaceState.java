@@ -86,6 +86,10 @@ public final class NamespaceState implements FeatureLevelSource {
     }
 
     public NamespaceInfo getInfo() {
+        return createInfo().setShardTotals(shardSets.computeTotals()).build();
+    }
+
+    private NamespaceInfo.Builder createInfo() {
         NamespaceInfo.Builder info = NamespaceInfo.newBuilder()
                 .setLifecycle(lifecycle)
                 // The next group of the namespace starts its revisions, and with them its incarnations, above a sealed
@@ -100,15 +104,14 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setSettingsVersion(settingsVersion.getVersion())
                 .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
-                .addAllShardSets(shardSets.getNames())
-                .setShardTotals(shardSets.computeTotals());
+                .addAllShardSets(shardSets.getNames());
         HolderReport.addFields(this, info);
-        return info.build();
+        return info;
     }
 
-    /** As {@link #getInfo()}, with the fields that are not replicated. */
-    public NamespaceInfo getInfo(long nowNanos) {
-        NamespaceInfo info = getInfo();
+    /** As {@link #getInfo()}, with the fields that are not replicated. The shard totals need a scan of all shards. */
+    public NamespaceInfo getInfo(long nowNanos, boolean withShardTotals) {
+        NamespaceInfo info = withShardTotals ? getInfo() : createInfo().build();
         Hold hold = lockWait.findHold();
         return hold == null
                 ? info

@@ -389,7 +389,12 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public NamespaceInfo getInfo() {
-        return state.getInfo(context.getNanoTime());
+        return state.getInfo(context.getNanoTime(), true);
+    }
+
+    @Override
+    public NamespaceInfo getInfoWithoutShardTotals() {
+        return state.getInfo(context.getNanoTime(), false);
     }
 
     @Override

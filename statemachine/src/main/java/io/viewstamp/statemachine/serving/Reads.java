@@ -270,7 +270,7 @@ final class Reads {
         long revision = state.keys.getRevision();
         return switch (request.getBodyCase()) {
             case GET_NAMESPACE_INFO ->
-                response.setGetNamespaceInfo(state.getInfo(context.getNanoTime()).toBuilder()
+                response.setGetNamespaceInfo(state.getInfo(context.getNanoTime(), true).toBuilder()
                         .setGroupId(context.getRoute().getGroupId()));
             case GET_LEADER ->
                 response.setLeader(
