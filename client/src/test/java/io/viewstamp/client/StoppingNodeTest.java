@@ -35,9 +35,10 @@ class StoppingNodeTest extends ScriptedTest {
 
     @Test
     void stoppingNodeServesUntilTheHandshakeWithAnotherHasEnded() {
-        b.roundTripMillis = 300;
+        // The scripted transport reports no accepted connection, so a longer handshake would be suspected.
+        b.roundTripMillis = 70;
         announceStop();
-        loop.advanceMillis(590);
+        loop.advanceMillis(130);
         readFrom(a);
         assertThat(b.takeAll(WATCH)).isEmpty();
 

@@ -578,7 +578,9 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
             ShardStatistics statistics = service.computeShardStatistics();
             return statistics == null
                     ? service.getInfo()
-                    : service.getInfo().toBuilder().setShardStatistics(statistics).build();
+                    : service.getInfo().toBuilder()
+                            .setShardStatistics(statistics)
+                            .build();
         });
     }
 

@@ -100,7 +100,8 @@ class IdleGroupTest extends ScriptedFailureTest {
                 .filter(node -> !node.equals(failedNode))
                 .toList();
         NamespaceStatus idle = listNamespaces(failedNode).stream()
-                .filter(status -> status.getPrimary().equals(failedNode) && status.getName().startsWith("ns"))
+                .filter(status -> status.getPrimary().equals(failedNode)
+                        && status.getName().startsWith("ns"))
                 .reduce((_, last) -> last)
                 .orElseThrow();
         cluster.runForMillis(10_000);
