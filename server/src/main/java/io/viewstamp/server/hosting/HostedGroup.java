@@ -571,9 +571,12 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         return describe(GroupService::getInfoWithoutShardTotals);
     }
 
-    /** As {@link #describe()}, with the figures of the shard sets, which only a status shows. It scans all shards. */
+    /** As {@link #describe()}, and on a primary with the figures of the shard sets, which need a scan of all shards. */
     @Nullable
     HostedReplica describeWithShards() {
+        if (!isServing()) {
+            return describe();
+        }
         return describe(service -> {
             ShardStatistics statistics = service.computeShardStatistics();
             return statistics == null
