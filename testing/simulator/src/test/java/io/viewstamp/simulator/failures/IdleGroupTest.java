@@ -92,7 +92,7 @@ class IdleGroupTest extends ScriptedFailureTest {
     @Test
     void namespacesInUseChangeTheirViewsBeforeIdleOnes() {
         startCluster();
-        createNamespaces();
+        createNamespaces(NAMESPACE_COUNT);
         cluster.runForMillis(MINUTE_MILLIS);
         client.put("key", "old");
         String failedNode = client.findPrimary();
