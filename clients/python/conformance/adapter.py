@@ -168,7 +168,7 @@ class Adapter:
     async def run_close(self, command: Json) -> None:
         campaign = self.campaigns.pop(command["target"], None)
         if campaign is None:
-            await self.objects[command["target"]].__aexit__()
+            await self.objects[command["target"]].__aexit__(None, None, None)
         elif not campaign.cancel():
             await campaign.result().resign()
 
