@@ -19,3 +19,5 @@ The tester's two scripts without a fault pass, and the third gets the refusal.
 **Release 0.2.0** had no timeout in these scripts. With a heap of 210 MiB, which gives it a similar budget, it gave the same refusal.
 
 **Cost.** A watch that has not received a large deletion when the heap runs short ends as compacted.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

@@ -13,3 +13,5 @@
 **Test.** `MemoryPressureTest.deletionFreesAnOvercommittedGroupAfterManyDeletionsOfAbsentKeys` failed without the fix. `...AfterManyRegistrations` is expected to fail.
 
 **Cost.** Up to 768 KiB more log.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

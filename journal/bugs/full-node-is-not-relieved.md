@@ -10,3 +10,5 @@ nodes of earlier releases accept. The planner also moves only backups, and the f
 No data is at risk: the refusal is definite, and `namespace move` relieves the node.
 
 **Test.** `MemoryPressureTest.fullNodeIsRelievedByALargerOne` is expected to fail.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

@@ -10,3 +10,5 @@
 **Open.** The error names a larger heap as the remedy, which was not run for this case. A copy without the history was not tried.
 
 **Tests.** `MemoryPressureTest.historyOfADeletionDoesNotBlockAForcedRecovery` is expected to fail. `forcedRecoverySucceedsAfterTheCompactionOfADeletion` differs only in a later outage, and passes.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

@@ -20,3 +20,5 @@ would be an outage, so that list still fails beyond `history_bytes`.
 
 **Cost.** A list can slow its namespace's writes for 30 s plus 1 s per MiB of state, and large writes can time out meanwhile.
 This now applies [only to nearly full nodes](list-delays-writes-on-node-with-free-memory.md).
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

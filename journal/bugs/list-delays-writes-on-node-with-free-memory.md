@@ -21,3 +21,5 @@ checks that every member counts. `slowListOfAFullNodeDelaysNoWrite` is an expect
 Another independent tester (a model) measured it: under 20 MB/s of overwrites, 12 of 12 backups failed at 70% and 86%, and none of 9 before the fix. Failed writes of all
 clients were judged worse than a backup that reports its failure. `listCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull` is expected to fail.
 Short lists were [protected again later](backup-fails-under-writes.md).
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

@@ -7,3 +7,5 @@
 **Why it is open.** Accepting such entries when the quorum needs them is the earlier behaviour, which gave a node state of twice its heap. That endangers all namespaces of the node, also after a restart, whereas this outage ends when the absent member returns. A bounded exception was not attempted.
 
 **Tests.** `MemoryPressureTest.groupServesAfterACrashWhileABackupLacksMemory` is an expected failure; `groupThatWaitsForABackupWithoutMemoryServesOnceItsPrimaryReturns` checks the remedy.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

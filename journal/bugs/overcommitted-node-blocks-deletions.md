@@ -18,3 +18,5 @@ namespace now ends the shortage, also with 1.3 million small keys.
 fills the disks of a majority, no deletion can be stored, and the operator must free space. The group then served again within 6 s.
 The allowance was [divided later](deletion-allowance-is-exhausted.md).
 For disks that the log has filled, `FullDiskQuorumTest.deletionSucceedsAfterTheLogHasFilledTheDisks` is expected to fail, and `deletionSucceedsOnceTheFilledDisksHaveSpace` checks the remedy.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

@@ -13,3 +13,5 @@ In one run of the tester's script none of 619 large puts failed, and small ones 
 **Test.** `MemoryPressureTest.repeatedListsDelayWritesOnlyOnceIfNoMemberIsNearlyFull` failed without the fix, and with one of its two seeds without only the allowance.
 
 **Cost.** During those 30 s, even a short list or backup ends as compacted once the writes exceed `history_bytes`. One list can still slow large writes for 4 s.
+
+**Later.** [Logged allocations](../decisions/memory-allocations.md) replaced this mechanism, and the expected failures above are now ordinary tests.

@@ -373,7 +373,10 @@ public final class TestGroup implements ServiceContext {
     public void restoreBackup() throws IOException {
         byte[] snapshot = serializeSnapshot(primary.takeSnapshot());
         assertThat(serializeSnapshot(backup.takeSnapshot())).isEqualTo(snapshot);
-        backup = NamespaceService.restore(this, new ByteArrayInputStream(snapshot), options);
+        assertThat(backup.getStateBytes()).isEqualTo(primary.getStateBytes());
+backup = NamespaceService.restore(this, new ByteArrayInputStream(snapshot), options);
+// Execution compares this estimate with the allocation.
+assertThat(backup.getStateBytes()).isEqualTo(primary.getStateBytes());
         assertThat(backup.getInfo()).isEqualTo(primary.getInfo());
     }
 
