@@ -168,6 +168,9 @@ class IdleGroupTest extends ScriptedFailureTest {
         cluster.getNode("n2").start();
         cluster.run("n1", Requests.setBalancer(false));
         cluster.runForMillis(20_000);
+        // A group does not serve during its transfer, so the last one must end.
+        cluster.run("n1", Requests.setBalancer(true));
+        cluster.runForMillis(200);
 
         // Balancing begins after 10 s, and single transfers would reach 50.
         assertThat(listNamespaces("n1"))
