@@ -128,6 +128,9 @@ public final class TestFleet {
         }
 
         private void reportDuePreparations() {
+            if (warmUpEndsMillis.isEmpty()) {
+                return;
+            }
             List<ReportPreparationsRequest.Result> results = warmUpEndsMillis.entrySet().stream()
                     .filter(entry -> !ignoresPreparations && entry.getValue() <= group.nowMillis)
                     .map(entry -> ReportPreparationsRequest.Result.newBuilder()

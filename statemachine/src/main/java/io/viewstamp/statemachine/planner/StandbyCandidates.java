@@ -35,6 +35,15 @@ final class StandbyCandidates {
     /** The workers that are candidates except while they have their maximum of shards. */
     private final Set<PlannedWorker> limitedWorkers = new LinkedHashSet<>(0);
 
+    // The sums over all entries.
+    private long totalStandbyCount;
+    private long totalWeight;
+
+    /** Returns the candidates' standbys per weight. */
+    double getMeanDensity() {
+        return (double) totalStandbyCount / Math.max(1, totalWeight);
+    }
+
     int getStandbyCount(PlannedWorker worker) {
         return standbyCountsByWorkerId.get(worker.getId());
     }
@@ -68,6 +77,8 @@ final class StandbyCandidates {
         Entry entry = new Entry(
                 worker, getStandbyCount(worker), worker.view.capacity().weight(), worker.getZone());
         entriesByWorkerId.put(worker.getId(), entry);
+        totalStandbyCount += entry.standbyCount();
+        totalWeight += entry.weight();
         entriesByZone
                 .computeIfAbsent(entry.zone(), _ -> new TreeSet<>(Entry.ORDER))
                 .add(entry);
@@ -78,6 +89,8 @@ final class StandbyCandidates {
         limitedWorkers.remove(worker);
         Entry entry = entriesByWorkerId.remove(worker.getId());
         if (entry != null) {
+            totalStandbyCount -= entry.standbyCount();
+            totalWeight -= entry.weight();
             entriesByZone.computeIfPresent(
                     entry.zone(), (_, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
         }

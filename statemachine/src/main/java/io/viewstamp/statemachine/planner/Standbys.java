@@ -29,7 +29,7 @@ final class Standbys {
     private static final long MIN_RETRY_DELAY_MILLIS = 1000;
     private static final int MAX_RETRY_DELAY_DOUBLINGS = 6;
 
-    /** A standby moves if its worker has this many times the standbys per weight of another candidate. */
+    /** A standby moves if its worker has this many times the standbys per weight of the mean, and of another candidate. */
     private static final double MAX_STANDBY_RATIO = 1.25;
 
     /** What the counts include for one shard. */
@@ -224,12 +224,13 @@ final class Standbys {
             return candidate;
         }
         int share = computeShare(assignee, isSameZone);
-        candidate = findCandidate(shard, ids, isSameZone, share);
-        return candidate != null
-                        && (countPair(assignee, standby) > Math.min(share, countFreeCapacity(standby))
-                                || computeDensity(standby, -1) > MAX_STANDBY_RATIO * computeDensity(candidate, 1))
-                ? candidate
-                : null;
+        if (countPair(assignee, standby) > Math.min(share, countFreeCapacity(standby))) {
+            return findCandidate(shard, ids, isSameZone, share);
+        }
+        double maxDensity = computeDensity(standby, -1) / MAX_STANDBY_RATIO;
+        // This comparison saves the search for nearly all shards of a scan.
+        candidate = candidates.getMeanDensity() < maxDensity ? findCandidate(shard, ids, isSameZone, share) : null;
+        return candidate != null && computeDensity(candidate, 1) < maxDensity ? candidate : null;
     }
 
     private double computeDensity(PlannedWorker worker, int addedCount) {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * has preparations. Empty below feature level 4.
  */
 public final class Preparations {
-    /** The heap of one preparation on a primary, with its entries in the indexes and in the planner's model. */
-    public static final int PREPARATION_BYTES = 256;
+    /** What one preparation counts in the {@code ElectionBudget}. Its heap estimate also covers the planner's model. */
+    public static final int PREPARATION_BYTES = 96;
 
     static final class Preparation {
         final ShardMember member;

@@ -1,5 +1,9 @@
 package io.viewstamp.statemachine.namespace;
 
+import io.viewstamp.protocol.ShardSetSettings;
+
+import io.viewstamp.protocol.ManageShardSetRequest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.collections.ChunkPool;
@@ -83,6 +87,22 @@ class HeapAccountingTest {
                             .setStartLeavingShardSet(
                                     Requests.leaveShardSet("s", sessionId).getLeaveShardSet()));
                     assertThat(group.primary.getInfo().getShardTotals().getReleasingShardCount())
+                            .isEqualTo(20_000);
+                }),
+                Named.of("standbys", group -> {
+                    group.execute(Command.newBuilder()
+                            .setManageShardSet(ManageShardSetRequest.newBuilder()
+                                    .setShardSet("s")
+                                    .setConfigure(ShardSetSettings.newBuilder()
+                                            .setStandbyCount(1)
+                                            .setMaxMoves(20_000))));
+                    repeatAction(200, index -> {
+                        Command.Builder join = Requests.joinShardSet("s", 20_000, group.openSession(60_000));
+                        join.getJoinShardSetBuilder().setInstanceId("w" + index).setPrepares(true);
+                        group.execute(join);
+                    });
+                    group.advanceTime(10_000);
+                    assertThat(group.primary.getInfo().getShardTotals().getPreparingShardCount())
                             .isEqualTo(20_000);
                 }),
                 Named.of(

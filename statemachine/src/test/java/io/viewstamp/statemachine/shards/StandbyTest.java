@@ -72,6 +72,15 @@ class StandbyTest {
     }
 
     @Test
+    void firstWorkersDoNotKeepTheStandbysOfAGrownSet() {
+        startWorkers(2, 1, 1);
+        IntStream.range(2, 60).forEach(index -> joinWorker(index, 1, "1"));
+        fleet.runFor(SETTLE_MILLIS);
+
+        assertThat(fleet.members).allMatch(member -> member.preparationIds.size() <= 3);
+    }
+
+    @Test
     void standbysGetTheShardsOfAFailedOwnerAndAreRebuilt() throws IOException {
         List<Member> workers = startWorkers(6, 3, 1);
         fleet.failOverToRestoredReplica();
