@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecisionWriter {
     /** Bounds the time for which one call occupies the event loop. */
-    private static final int MAX_STANDBY_REVIEWS_PER_CALL = 1024;
+    private static final int MAX_STANDBY_REVIEWS_PER_CALL = 128;
+
+    /** While prepared shards are being released, each delay of the event loop is time for which they are unserved. */
+    private static final int MAX_STANDBY_REVIEWS_PER_INTERVAL = 16;
+
+    private static final long STANDBY_INTERVAL_MILLIS = 20;
 
     private enum Step {
         /** No handoff is intended, or it has not started. */
@@ -31,6 +36,8 @@ final class DecisionWriter {
 
     /** Null in a set without standbys. */
     private @Nullable Standbys standbys;
+
+    private long nextStandbyIntervalMillis = Long.MIN_VALUE;
 
     DecisionWriter(Placement placement) {
         this.placement = placement;
@@ -111,9 +118,15 @@ final class DecisionWriter {
         if (standbys == null) {
             return SetPlanner.NEVER;
         }
+        if (nowMillis < nextStandbyIntervalMillis) {
+            return nextStandbyIntervalMillis;
+        }
+        boolean isReleasing = pacer.isActive(nowMillis);
+        int maxReviewCount = isReleasing ? MAX_STANDBY_REVIEWS_PER_INTERVAL : MAX_STANDBY_REVIEWS_PER_CALL;
+        nextStandbyIntervalMillis = isReleasing ? nowMillis + STANDBY_INTERVAL_MILLIS : nowMillis;
         standbys.deferSpreading(hasMixedVersions);
         standbys.markDueShards(nowMillis);
-        for (int count = 0; count < MAX_STANDBY_REVIEWS_PER_CALL && decisions.size() < maxCount; count++) {
+        for (int count = 0; count < maxReviewCount && decisions.size() < maxCount; count++) {
             // The view of a completed move starts the next call.
             if (limit.getFreeCount() == 0) {
                 return SetPlanner.NEVER;
@@ -126,7 +139,7 @@ final class DecisionWriter {
                 addDecision(shard, Step.NONE, standbys.selectStandbys(shard, nowMillis), decisions);
             }
         }
-        return nowMillis;
+        return nextStandbyIntervalMillis;
     }
 
     private Step selectStep(PlannedShard shard) {

@@ -41,6 +41,11 @@ final class ReleasePacer {
         }
     }
 
+    /** Returns true if shards are ready, or the last round has neither ended nor timed out. */
+    boolean isActive(long nowMillis) {
+        return !readyShards.isEmpty() || (!releasingIndexes.isEmpty() && nowMillis < roundEndMillis);
+    }
+
     void onReleaseEnded(int index) {
         releasingIndexes.remove(index);
     }
