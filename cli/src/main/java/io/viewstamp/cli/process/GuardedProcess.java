@@ -100,7 +100,10 @@ public final class GuardedProcess {
     public static GuardedProcess startWithPipes(
             List<String> command, Map<String, String> addedEnvironment, TreeToken token, long deadlineNanos)
             throws InterruptedException {
-        return start(command, addedEnvironment, token, () -> deadlineNanos, Redirect.PIPE);
+        GuardedProcess started = start(command, addedEnvironment, token, () -> deadlineNanos, Redirect.PIPE);
+        // Loads the classes that this call needs after a crash, while the command's shards wait for its result.
+        Thread.ofPlatform().daemon().start(() -> hasOnlyChild(started.watchdog.getPid()));
+        return started;
     }
 
     private static GuardedProcess start(

@@ -1,5 +1,11 @@
 package io.viewstamp.client.internal.worker;
 
+import io.viewstamp.client.Leadership;
+
+import io.viewstamp.protocol.PreparationList;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
@@ -8,7 +14,7 @@ import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 
 /**
- * Takes one shard through a grant, a release and a leave in an offline session, before a client's first join. A deployed
+ * Takes one shard through a preparation, a grant, a release and a leave in an offline session, before a client's first join. A deployed
  * process runs that code once, while its shards have no owner, and loading and linking it there takes far longer than
  * the handoff. See journal/decisions/shard-handoff.md.
  */
@@ -24,7 +30,7 @@ final class HandoffWarmUp implements ShardListener {
         }
         registry.isWarmedUp = true;
         DefaultSession session = joiningSession.createOfflineSession();
-        ShardOptions options = ShardOptions.defaults();
+        ShardOptions options = ShardOptions.defaults().withPreparation(true);
         HandoffWarmUp listener = new HandoffWarmUp();
         DefaultShardMembership membership = new DefaultShardMembership(
                 session,
@@ -34,12 +40,23 @@ final class HandoffWarmUp implements ShardListener {
                 listener);
         ((ShardMemberships) session.getShards()).startMembership(SHARD_SET, membership);
         FencingToken token = FencingToken.forShard(SHARD_SET, 0, 1);
-        Grant.Builder grant = Grant.newBuilder().setElection(token.election()).setToken(token.token());
-        session.dispatchUpdate(GrantsUpdate.newBuilder().addGrants(grant).build());
-        session.dispatchUpdate(GrantsUpdate.newBuilder()
-                .addGrants(grant.setReleaseRequested(true))
-                .build());
+        Grant.Builder grant = Grant.newBuilder().setElection(token.election()).setToken(token.token()).setKind(Grant.Kind.SHARD);
+        PreparationList.Builder preparation =
+                PreparationList.newBuilder().setShardSet(SHARD_SET).addShards(0).addIds(1);
+        dispatchUpdate(session, GrantsUpdate.newBuilder().addPreparations(preparation));
+        dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant).addPreparations(preparation.setIds(0, 0)));
+        membership.getOwnership(0).ifPresent(Leadership::getDeadlineNanos);
+        dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant.setReleaseRequested(true)));
         membership.createStoppedSignal().addListener(failure -> membership.startLeave());
+    }
+
+    /** Encodes and parses {@code update} first, which loads that code too. */
+    private static void dispatchUpdate(DefaultSession session, GrantsUpdate.Builder update) {
+        try {
+            session.dispatchUpdate(GrantsUpdate.parseFrom(update.build().toByteString()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("cannot parse update=" + update, e);
+        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.viewstamp.client.internal.worker;
 
+import java.util.regex.Pattern;
+
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** The shard memberships of one session, by set. Routes the session's grants to them. */
 public final class ShardMemberships implements SessionShards {
     private record NamedShard(DefaultShardMembership membership, int index) {}
+
+    private static final Pattern SHARD_INDEX = Pattern.compile("0|[1-9][0-9]{0,8}");
 
     private final DefaultSession session;
     private final ShardRegistry registry;
@@ -185,7 +189,7 @@ public final class ShardMemberships implements SessionShards {
         int slashIndex = election.lastIndexOf('/');
         String shardText = election.substring(slashIndex + 1);
         DefaultShardMembership membership = slashIndex < 0 ? null : memberships.get(election.substring(0, slashIndex));
-        if (membership == null || !shardText.matches("0|[1-9][0-9]{0,8}")) {
+        if (membership == null || !SHARD_INDEX.matcher(shardText).matches()) {
             return null;
         }
         int index = Integer.parseInt(shardText);
