@@ -1,14 +1,12 @@
 package io.viewstamp.statemachine.namespace;
 
-import io.viewstamp.protocol.ShardSetSettings;
-
-import io.viewstamp.protocol.ManageShardSetRequest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.Requests;

@@ -1,17 +1,14 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.Leadership;
-
-import io.viewstamp.protocol.PreparationList;
-
 import com.google.protobuf.InvalidProtocolBufferException;
-
 import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Leadership;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.internal.session.DefaultSession;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
+import io.viewstamp.protocol.PreparationList;
 
 /**
  * Takes one shard through a preparation, a grant, a release and a leave in an offline session, before a client's first join. A deployed
@@ -40,7 +37,10 @@ final class HandoffWarmUp implements ShardListener {
                 listener);
         ((ShardMemberships) session.getShards()).startMembership(SHARD_SET, membership);
         FencingToken token = FencingToken.forShard(SHARD_SET, 0, 1);
-        Grant.Builder grant = Grant.newBuilder().setElection(token.election()).setToken(token.token()).setKind(Grant.Kind.SHARD);
+        Grant.Builder grant = Grant.newBuilder()
+                .setElection(token.election())
+                .setToken(token.token())
+                .setKind(Grant.Kind.SHARD);
         PreparationList.Builder preparation =
                 PreparationList.newBuilder().setShardSet(SHARD_SET).addShards(0).addIds(1);
         dispatchUpdate(session, GrantsUpdate.newBuilder().addPreparations(preparation));

@@ -1,7 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import java.util.regex.Pattern;
-
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
@@ -25,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The shard memberships of one session, by set. Routes the session's grants to them. */

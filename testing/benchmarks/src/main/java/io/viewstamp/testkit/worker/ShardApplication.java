@@ -1,7 +1,6 @@
 package io.viewstamp.testkit.worker;
 
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
-
 import io.viewstamp.testkit.driver.DriverClient;
 import io.viewstamp.testkit.load.Futures;
 import io.viewstamp.testkit.load.GrantRecorder;
