@@ -374,9 +374,9 @@ public final class TestGroup implements ServiceContext {
         byte[] snapshot = serializeSnapshot(primary.takeSnapshot());
         assertThat(serializeSnapshot(backup.takeSnapshot())).isEqualTo(snapshot);
         assertThat(backup.getStateBytes()).isEqualTo(primary.getStateBytes());
-backup = NamespaceService.restore(this, new ByteArrayInputStream(snapshot), options);
-// Execution compares this estimate with the allocation.
-assertThat(backup.getStateBytes()).isEqualTo(primary.getStateBytes());
+        backup = NamespaceService.restore(this, new ByteArrayInputStream(snapshot), options);
+        // Execution compares this estimate with the allocation.
+        assertThat(backup.getStateBytes()).isEqualTo(primary.getStateBytes());
         assertThat(backup.getInfo()).isEqualTo(primary.getInfo());
     }
 
