@@ -45,7 +45,7 @@ loops. In the steady state it used 6.8 cores. The routers' JVMs also lacked the 
 | A flag in the handshake for clients that obey the notice | The idle timeout is needed anyway, for a client that reaches no other member. |
 | Cheaper handshakes, by session resumption | Saves at most half. |
 
-**Cost.** A stop takes 2 to 5 s instead of 0.5 s with 8,300 clients, and 1 s longer with a client that ignores the notice, as the Python and Go clients do. A router has two connections.
+**Cost.** With 8,300 clients and twice the present rate of notices, a stop took 2 to 5.4 s. It takes 1 s longer with a client that ignores the notice, as the Python and Go clients do. A router has two connections.
 
 ## Result
 
@@ -61,4 +61,9 @@ One run of each, on different machines of one type, with all three changes toget
 Only the first change and the routers' JVM options act in the steady state, where the fan-out now runs on all members.
 `RollingRestartTest` shows the third by itself. Its workers have a round trip of 550 ms, and lose their grants without the notice.
 
-**A wrong guess:** that the cold node's primaries were the cause. They are what remains; see [../experiments/failover-stages.md](../experiments/failover-stages.md).
+## What remains
+
+**The margin is thin, because restarted nodes are cold.** In the last of the five stops, the other four nodes had all restarted within 70 s. Their compilers used 4.8 cores, they received
+4,026 handshakes in 3 s, and 8,494 renewals took over 300 ms, with a p95 of 714 ms. The notices have since been slowed to half their rate, and the primaries are
+[transferred in batches](../experiments/failover-stages.md#changes). **`fleet-small` has not run with those changes, and its kill and pause have not run since the first ones.**
+Its steady p99 was 42 ms for reads and 51 ms for writes, against a target of 25 ms; late loops were 28 ms of the slowest operations, and the generators 19 ms.

@@ -26,6 +26,8 @@ pauses up to 280 ms on ten nodes cause no suspicion; neither do pauses that grow
 400 ms. The false-suspicion rate on real JVMs was not measured for this entry; `ManagerSettings.failureTimeout` is the
 parameter to tune.
 
+The traffic probe's tolerance now follows a shorter peak; see [../experiments/failover-stages.md](../experiments/failover-stages.md#changes).
+
 **A wrong guess: an overdue timer means a stuck loop.** In the first overloaded 60-node run, 26,410 of 27,433 verdicts were
 stall reports and only 1,023 were heartbeat timeouts. Each moved a node's primaries to nodes that were just as busy. That run's
 log did not separate disk stalls from loop stalls; I/O pressure was low shortly afterwards, so the loops are the likely source. A
