@@ -69,6 +69,33 @@ The cost: a list on a full node under writes to many *different* keys used to fi
 | Drop the history of an unavailable group locally | A logged transaction can read a past revision, so replicas would diverge. The replica is unloaded instead, and only while it narrows the window. |
 | A tree snapshot per list | Readers that want only a first page would take one each, and a backup lists an explicit, earlier revision. |
 
+## Results
+
+**Size.** The count covers `server.budget`, `server.capacity`, `statemachine.admission`, `statemachine.cost`, and the classes of either design outside them. Constants are the numeric `static final` fields.
+
+| | Files | Lines | Constants | Expected failures |
+|---|---|---|---|---|
+| Before | 33 | 3,727 | 86 | 10 |
+| After | 32 | 3,027 | 62 | 0 |
+| New beside it: `ListedRevisions`, `PageRead`, `ReliefPlanner` | 3 | 374 | 5 | |
+
+The estimate was 1,800 lines fewer. That is missed: with the new features and the edits elsewhere, all main code grew by 167 lines. The division of the heap, the disk budget and the history limits stay, and unloaded members are new.
+
+**Throughput.** `bench capacity --duration 6s --warm-up 16s`, the saturated step only, alternately on an otherwise idle VM with 32 AMD EPYC cores. The two commits differ only in this change, and both have sleeping groups.
+
+| Thousand ops/s | Pair 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Before | 574 | 834 | 878 | 927 |
+| After | 738 | 888 | 921 | 1,104 |
+| Gain | 29% | 6% | 5% | 19% |
+| Stolen cores, before and after | 0.5, 1.8 | 0.6, 0.1 | 0, 0 | 0, 0 |
+
+The new code won each pair, but the rate of both rose from run to run, and the new code always ran second. The medians differ by 6%, which is inside the range of the old code, so these runs do not establish the gain.
+The profile's 13% was an upper bound that also removed `RequestQueue`. The estimate of the stored log is gone from a restart; the restart was not timed again.
+
+**Heap and upgrade.** Three processes of 0.3.0 with 256 MiB were filled with values of 1,000 bytes until they refused, and upgraded one at a time. All 108,000 overwrites between the steps succeeded, every new key was refused, and no node exited.
+After a full collection each node then held 168 MB for 133 MB of keys and values, or 1.26 times as much.
+
 ## Costs
 
 - The figures of `HeapSizes` are now part of execution. A release that changes one needs a feature level.
