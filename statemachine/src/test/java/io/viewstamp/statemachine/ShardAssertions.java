@@ -54,6 +54,9 @@ public final class ShardAssertions {
             String zone = info.getMembers(shard.getAssignedWorkerIndex()).getZone();
             List<Integer> standbys = listStandbys(shard);
             assertThat(standbys).doesNotContain(shard.getAssignedWorkerIndex());
+            assertThat(standbys)
+                    .as("the drained standbys of shard %d", index)
+                    .noneMatch(standby -> info.getMembers(standby).getState() == ShardSetInfo.Member.State.DRAINED);
             for (int memberIndex = 0; memberIndex < info.getMembersCount(); memberIndex++) {
                 if (memberIndex != shard.getAssignedWorkerIndex()
                         && !standbys.contains(memberIndex)

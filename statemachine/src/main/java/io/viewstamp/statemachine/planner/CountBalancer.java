@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Places free shards, and evens out the shard counts per weight. Each move takes logarithmic time. */
 final class CountBalancer {
+    /** The multiples of this number, modulo 1, are spread evenly from the first ones on. */
+    private static final double INVERSE_GOLDEN_RATIO = 0.618_033_988_749_895;
+
     private final Placement placement;
     private final WorkerOrder order;
 
@@ -66,7 +69,9 @@ final class CountBalancer {
     private boolean tryEvenCounts() {
         for (int indexLimit : order.getIndexLimits()) {
             PlannedWorker receiver = order.findMoveReceiver(indexLimit - 1);
-            if (receiver != null && tryMoveTo(receiver)) {
+            PlannedWorker donor = receiver == null ? null : findGainfulDonor(receiver);
+            if (receiver != null && donor != null) {
+                moveShard(donor, receiver);
                 // The donor may now have capacity for a shard that the receiver does not accept.
                 placeFreeShards(1);
                 return true;
@@ -75,8 +80,21 @@ final class CountBalancer {
         return false;
     }
 
-    /** Moves one shard to {@code receiver} if that lowers the cost. */
-    boolean tryMoveTo(PlannedWorker receiver) {
+    /**
+     * Moves one shard to a {@code receiver} on probation, if that lowers the cost. Successive calls select different shards,
+     * because the cause of the failures may be a shard and not the worker.
+     */
+    void moveProbationShard(PlannedWorker receiver) {
+        PlannedWorker donor = findGainfulDonor(receiver);
+        if (donor != null) {
+            double fraction = (Byte.toUnsignedInt(receiver.probationMoveCount++) * INVERSE_GOLDEN_RATIO) % 1;
+            int index = donor.shards.findMovableIndex(receiver.getIndexLimit(), fraction);
+            placement.assign(placement.shards.get(index), receiver);
+        }
+    }
+
+    /** Returns the best donor, if the move of one shard from it to {@code receiver} lowers the cost. */
+    private @Nullable PlannedWorker findGainfulDonor(PlannedWorker receiver) {
         // The most loaded worker may have only an oversized shard, whose move gains nothing.
         PlannedWorker donor = !placement.hasLoads
                 ? findBestDonor(receiver)
@@ -84,11 +102,7 @@ final class CountBalancer {
                         .filter(worker -> worker.shards.getCount() > 1)
                         .findFirst()
                         .orElse(null);
-        if (donor == null || !receiver.hasCapacity() || WorkerOrder.evaluateMove(donor, receiver) >= 0) {
-            return false;
-        }
-        moveShard(donor, receiver);
-        return true;
+        return donor != null && receiver.hasCapacity() && WorkerOrder.evaluateMove(donor, receiver) < 0 ? donor : null;
     }
 
     /**

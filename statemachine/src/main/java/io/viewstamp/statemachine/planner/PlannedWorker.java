@@ -48,6 +48,9 @@ final class PlannedWorker {
     /** Set by {@link Rollout}: the worker is new, and waits for the shards of one that leaves. */
     boolean awaitsLeave;
 
+    /** The number of calls of {@link CountBalancer#moveProbationShard} that have moved one. It may overflow. */
+    byte probationMoveCount;
+
     /** Null while {@link WorkerOrder} has not ranked the worker. */
     WorkerOrder.@Nullable Rank rank;
 

@@ -197,7 +197,7 @@ final class SetPlanner {
         if (!hasPlaceableShards) {
             probationWorkers.stream()
                     .filter(worker -> worker.view.availability() == Availability.PROBATION)
-                    .forEach(balancer::tryMoveTo);
+                    .forEach(balancer::moveProbationShard);
             probationWorkers.clear();
             if (placement.changedIndexes.cardinality() <= maxCount) {
                 nextPlanMillis = balanceCounts(nowMillis);

@@ -1,8 +1,11 @@
 package io.viewstamp.statemachine.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,13 +103,41 @@ final class ShardTiers {
     /** Returns the index below {@code indexLimit} that balancing takes first, or {@link #NONE}. */
     int findMovableIndex(int indexLimit) {
         for (int tier = BORROWED; tier < PREPARED; tier++) {
-            CharArrayList indexes = tiers[tier];
-            if (indexes != null && indexes.getChar(0) < indexLimit) {
-                int position = searchIndex(indexes, indexLimit - 1);
-                return indexes.getChar(position >= 0 ? position : -position - 2);
+            int tierCount = countIndexesBelow(tier, indexLimit);
+            if (tierCount > 0) {
+                return requireNonNull(tiers[tier]).getChar(tierCount - 1);
             }
         }
         return NONE;
+    }
+
+    /**
+     * Returns an index below {@code indexLimit} that balancing may take, or {@link #NONE}.
+     *
+     * @param fraction its relative position in the order of balancing, from 0 to below 1
+     */
+    int findMovableIndex(int indexLimit, double fraction) {
+        int movableCount = IntStream.range(BORROWED, PREPARED)
+                .map(tier -> countIndexesBelow(tier, indexLimit))
+                .sum();
+        int skippedCount = (int) (fraction * movableCount);
+        for (int tier = BORROWED; tier < PREPARED; tier++) {
+            int tierCount = countIndexesBelow(tier, indexLimit);
+            if (skippedCount < tierCount) {
+                return requireNonNull(tiers[tier]).getChar(tierCount - 1 - skippedCount);
+            }
+            skippedCount -= tierCount;
+        }
+        return NONE;
+    }
+
+    private int countIndexesBelow(int tier, int indexLimit) {
+        CharArrayList indexes = tiers[tier];
+        if (indexes == null || indexes.getChar(0) >= indexLimit) {
+            return 0;
+        }
+        int position = searchIndex(indexes, indexLimit - 1);
+        return position >= 0 ? position + 1 : -position - 1;
     }
 
     /** Passes each index to {@code action}, which must not change this object. */

@@ -70,6 +70,10 @@ final class Standbys {
 
     void updateWorker(PlannedWorker worker) {
         needsScan |= candidates.updateWorker(worker);
+        // The preparations of a drained or stuck member do not end by themselves.
+        needsScan |= worker.view.memberId() != 0
+                && !worker.isAtLeast(Availability.BACKING_OFF)
+                && candidates.getStandbyCount(worker) > 0;
     }
 
     void removeWorker(PlannedWorker worker) {

@@ -80,11 +80,15 @@ final class ShardSetOperations {
                 .filter(member -> member.worker == null ? hasName(member, workerName) : member.worker.equals(worker))
                 .map(member -> member.session)
                 .toList();
-        if (worker != null) {
+        if (worker == null && sessions.isEmpty()) {
+            throw newUnknownWorkerException(workerName);
+        }
+        // The end of a successor's session reinstates a predecessor that workerName does not match.
+        if (worker != null
+                && shardSet.takeovers.getPredecessors(worker).stream()
+                        .allMatch(predecessor -> hasName(predecessor, workerName))) {
             shardSet.workers.removeWorker(worker);
             assignment.clearOperatorMoves();
-        } else if (sessions.isEmpty()) {
-            throw newUnknownWorkerException(workerName);
         }
         return sessions;
     }

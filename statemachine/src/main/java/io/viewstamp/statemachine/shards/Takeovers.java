@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewstamp.statemachine.format.ShardMemberState;
 import io.viewstamp.statemachine.format.TakeoverState;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,12 @@ final class Takeovers {
     Worker findWorker(ShardMember member) {
         Takeover takeover = takeovers.get(member);
         return takeover == null ? null : takeover.worker();
+    }
+
+    /** Returns the members that {@link #tryReinstate} can make the member of {@code worker} again. */
+    Collection<ShardMember> getPredecessors(Worker worker) {
+        TreeSet<ShardMember> members = predecessors.get(worker);
+        return members == null ? List.of() : members;
     }
 
     void completeTakeovers(Worker worker) {

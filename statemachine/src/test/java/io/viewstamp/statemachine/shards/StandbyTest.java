@@ -96,6 +96,19 @@ class StandbyTest {
     }
 
     @Test
+    void standbysOfADrainedWorkerAreRebuiltOnOthers() {
+        List<Member> workers = startWorkers(4, 1, 1);
+
+        fleet.manage(request -> request.setDrain("w0"));
+        fleet.runFor(SETTLE_MILLIS);
+
+        assertThat(workers.getFirst().preparationIds).isEmpty();
+        workers.getLast().close();
+        assertThat(fleet.getOwners()).hasSize(120);
+        assertThat(fleet.unpreparedGrantCount).isZero();
+    }
+
+    @Test
     void leavingOwnerHandsOverToItsStandbysWithoutAWarmUp() {
         Member leaving = startWorkers(5, 1, 1).getFirst();
 

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.shards;
 
+import static io.viewstamp.statemachine.Requests.toBytes;
 import static io.viewstamp.statemachine.ShardAssertions.assertBalanced;
 import static io.viewstamp.statemachine.TestFleet.BATCH_MILLIS;
 import static io.viewstamp.statemachine.TestFleet.createMove;
@@ -16,6 +17,7 @@ import io.viewstamp.statemachine.TestFleet.Member;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +99,18 @@ class WarmHandoffTest {
         broken.failsToPrepare = _ -> false;
         fleet.runFor(140_000);
         assertThat(fleet.getLoads()).containsExactly(4, 4, 4);
+    }
+
+    @Test
+    void shardsThatAlwaysFailDoNotKeepARecoveredWorkerIdle() {
+        Member added = joinAndStartPreparing(fleet.createPreparingJoin("added"));
+        Set<Integer> failingShards = Set.copyOf(added.preparationIds.keySet());
+        added.failsToPrepare = failingShards::contains;
+
+        fleet.runFor(900_000);
+
+        assertThat(fleet.getLoads()).containsExactly(4, 4, 4);
+        assertThat(added.getShards()).doesNotContainAnyElementsOf(failingShards);
     }
 
     @Test
@@ -266,6 +280,33 @@ class WarmHandoffTest {
             assertThat(predecessor.replacedMemberId).isZero();
             assertThat(predecessor.getMemberInfo().getState()).isEqualTo(ShardSetInfo.Member.State.ACTIVE);
         }
+    }
+
+    @Test
+    void evictionOfABrokenSuccessorReinstatesItsPredecessor() {
+        Member broken = joinAndStartPreparing(fleet.createPreparingJoin("w0").setValue(toBytes("broken")));
+        broken.crash();
+
+        fleet.manage(request -> request.setEvict("broken"));
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(fleet.group.hasSession(broken.sessionId)).isFalse();
+        assertThat(initial.getFirst().replacedMemberId).isZero();
+        assertThat(initial.getFirst().getMemberInfo().getState()).isEqualTo(ShardSetInfo.Member.State.ACTIVE);
+        assertNothingHasMoved();
+    }
+
+    @Test
+    void evictionByInstanceIdEndsThePredecessorAndTheSuccessor() {
+        List<Member> evicted = List.of(initial.getFirst(), joinAndStartPreparing(fleet.createPreparingJoin("w0")));
+        evicted.forEach(Member::crash);
+
+        fleet.manage(request -> request.setEvict("w0"));
+
+        assertThat(evicted).noneMatch(member -> fleet.group.hasSession(member.sessionId));
+        fleet.runFor(TestFleet.TTL_MILLIS + BATCH_MILLIS);
+        assertThat(fleet.getLoads()).containsExactly(12);
+        assertThat(fleet.getInfo().getAbsentWorkersList()).isEmpty();
     }
 
     @Test
