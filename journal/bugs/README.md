@@ -10,6 +10,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A restart within the TTL lost a worker's drain and pins](drain-lost-on-restart.md)
 - [An election named like a shard had several leaders](election-delivered-as-shard.md)
 - [A join with an ended session consumed the client's first join](ended-session-consumes-first-join.md)
+- [Evicting a broken successor ended its healthy predecessor](eviction-ends-predecessor.md)
 - [Evicting a set's last worker undid a resize](eviction-undoes-resize.md)
 - [`System.exit` in a shard callback hung the process](exit-in-shard-callback.md)
 - [After failed first joins, two processes replace each other](failed-first-joins-replace-both-processes.md)
@@ -24,6 +25,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [An absent worker lost its pins and drain during a restart of all others](pins-dropped-without-members.md)
 - [A predecessor displaced its successor](predecessor-displaces-successor.md)
 - [Two processes replaced each other in different sets](predecessor-wins-second-set.md)
+- [One shard that could not be prepared kept a new worker idle](probation-repeats-failing-shard.md)
 - [A process whose first join was not answered was refused as its own predecessor](process-replaced-by-itself.md)
 - [Shards moved before their `onReleased` had started](queued-shards-move-unannounced.md)
 - [A predecessor whose concurrent first join was refused displaced its successor](refused-concurrent-join-displaces-successor.md)
@@ -299,6 +301,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Speed
 
 - [Files were not read as people type them](configuration-as-typed.md)
+- [A drained worker stayed a standby](drained-worker-stays-standby.md)
 - [One-way and partial link faults cost live workers their grants](link-faults-cost-grants.md)
 - [A start at the path before a move marked the moved directory as old](old-copy-at-another-path.md)
 - [A slow reader of a JSON response is closed as stalled](slow-json-reader-counts-as-stalled.md)
