@@ -67,6 +67,8 @@ The short recovery leaves the primaries unbalanced, so the partition hit 70-95 n
 
 **Pauses and the backup-only figure may have become worse.** In three of the four quiet pauses and partitions of 15169f71, the slowest operations spent 128-144 ms in a late loop and
 only 14-26 ms in detection, against 16-52 and 87-169 ms in 0.3.0. So they began after the detection, and met another stall.
+**Its cause is unknown.** An earlier run with only the [drain of clients](../decisions/client-drain.md) spent 28 ms in late loops after a pause, so a later change is suspected. A profile of
+two pauses on four saturated cores showed no single hot spot: first-time linking, reopened watches and, in the second pause, 260 handshakes. The next step is a timeline of the loop stalls and handshakes on an idle machine.
 
 ## What failed, and wrong guesses
 
