@@ -71,6 +71,7 @@ The first version checked the share shard by shard, and failed the test in which
 
 ## How to extend it
 
+These were written before the features. [warm-handoffs.md](warm-handoffs.md) has what was built for preparations, standbys, zones, versions and the limit.
 None of these needs another entry type, condition or scheduling rule. Only the first row changes execution.
 
 | Feature | Replicated | Planner |
