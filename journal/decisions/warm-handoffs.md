@@ -43,7 +43,6 @@ owner's last checkpoint and the successor's grant. Times are p50 / p99 in millis
 | One release per owner and successor at a time | 11 / 42 | 1.9 / 11 | 5.2 / 16 | 3.9 / 15 | 3.1% | 46 |
 | The same with load reports and the agent | 13 / 40 | 2.1 / 10 | 5.8 / 17 | 4.6 / 16 | 4.7% | 51 |
 | The same under `shards join`, with 20 ms between rounds | 14 / 38 | 1.5 / 10 | 7.9 / 21 | 3.8 / 13 | 6.6% | 82 |
-FINAL_ROWS
 
 **Most of the time was queueing.** Each of the three stages took 30 ms for 1,000 simultaneous handoffs, and 2 to 5 ms for 10. A shard that waits in the planner is served, and one that waits in a worker or a node is not.
 So `ReleasePacer` releases in rounds. A round that takes 100 ms doubles the next one, so slow `onReleased` callbacks need about seven rounds for 100 shards. It costs about 1.2 s per step of this deploy.
@@ -56,8 +55,6 @@ The slow handoffs of the fourth row, by comparison with the nodes' safepoint log
 | The planner's own steps: standbys are rebuilt when the join window closes, 0.95 s into each burst. 1,024 shards per step held the primary's loop for 50 to 80 ms. | About 130 | Steps of 128 shards, and of 16 per 20 ms while prepared shards are being released |
 | A collector pause of a node, 10 to 27 ms | 131 | None |
 | A JVM's first acquisition: 12 ms until `onAcquired` instead of 6, and 20 under `shards join`. With 100 shards per worker this alone is 1% of the handoffs. | 74 | `HandoffWarmUp` also runs a preparation and the parser. The benchmark's worker runs its own handoff code once before it joins. |
-
-FINAL_TEXT
 
 ## What failed
 

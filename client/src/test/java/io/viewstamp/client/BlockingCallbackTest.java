@@ -12,6 +12,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import java.io.IOException;
 import java.time.Duration;
@@ -134,7 +135,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                     .as("wait after events=%s", events)
                     .isLessThan(timeout);
-            for (Exchange write : a.takeWrites()) {
+            // No node answers the stream of grants that the client reopens after 60 s, so it may move to another member.
+            for (Exchange write : cluster.takeFromAllNodes(Request.BodyCase.WRITE)) {
                 if (write.getCommand().hasResign()) {
                     events.add("resigned " + write.getCommand().getResign().getElection());
                 } else if (write.getCommand().hasCloseSession()) {
@@ -287,7 +289,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         for (int shard = 0; shard < 8; shard++) {
             waitForEvent("released " + shard);
             loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
-            assertThat(a.takeWrites()).isEmpty();
+            assertThat(cluster.takeFromAllNodes(Request.BodyCase.WRITE)).isEmpty();
             returns.release();
             waitForEvent("resigned s/" + shard);
         }
