@@ -11,8 +11,8 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.ReplacedMembership;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import java.io.IOException;
 import java.time.Duration;
@@ -135,7 +135,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                     .as("wait after events=%s", events)
                     .isLessThan(timeout);
-            // No node answers the stream of grants that the client reopens after 60 s, so it may move to another member.
+            // No node answers the stream of grants that the client reopens after 60 s, so it may move to another
+            // member.
             for (Exchange write : cluster.takeFromAllNodes(Request.BodyCase.WRITE)) {
                 if (write.getCommand().hasResign()) {
                     events.add("resigned " + write.getCommand().getResign().getElection());
