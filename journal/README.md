@@ -17,6 +17,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Shard callbacks: one queue and one deadline](decisions/shard-callbacks.md)
 - [Where the time of a handoff goes](decisions/shard-handoff.md)
 - [A planner whose decisions are logged](decisions/shard-planner.md)
+- [Warm handoffs and standbys](decisions/warm-handoffs.md)
 - Experiment: [Shard ownership in 0.3.0 and in Apache Helix](experiments/ownership-baseline.md)
 
 ## Supervised commands
