@@ -1,0 +1,141 @@
+import { connect as connectTcp, type Socket } from "node:net";
+import { connect as connectTls, TLSSocket } from "node:tls";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { getTime } from "../clock.js";
+import { getMessage } from "../errors.js";
+import { setTimeoutAfterIo } from "../waiting.js";
+import { FailureCode } from "../wire/failure_pb.js";
+import {
+  type Hello,
+  type HelloReply,
+  HelloReplySchema,
+  HelloSchema,
+  type Response,
+  ResponseSchema,
+} from "../wire/wire_pb.js";
+import { FrameReader, FrameWriter } from "./frames.js";
+import type { TlsState } from "./tls.js";
+
+const HANDSHAKE_TIMEOUT_MS = 10_000;
+/** Limits the write of a connection's last frames. */
+const CLOSE_TIMEOUT_MS = 100;
+const MAX_HELLO_REPLY_BYTES = 64 << 10;
+const MAX_RESPONSE_BYTES = 1 << 30;
+
+export interface ConnectionListener {
+  onHelloReply(reply: HelloReply): void;
+  onResponse(response: Response): void;
+  onFailure(code: FailureCode, message: string): void;
+}
+
+/** Returns undefined unless `address` is HOST:PORT. An IPv6 host is in brackets. */
+export function parseAddress(address: string): { host: string; port: number } | undefined {
+  const match = /^(?:\[([^\]\s/]+)\]|([^\s/:[\]]+)):(\d{1,5})$/.exec(address);
+  const host = match?.[1] ?? match?.[2];
+  const port = Number(match?.[3]);
+  return host && port >= 1 && port <= 65_535 ? { host, port } : undefined;
+}
+
+/** One socket with its handshake. The listener gets no call during the constructor or after `close`. */
+export class Connection {
+  /** The time of the last read, so that a large response does not count as silence. */
+  lastReceiveTime = 0;
+  readonly #listener: ConnectionListener;
+  readonly #socket: Socket;
+  readonly #reader = new FrameReader();
+  readonly #writer = new FrameWriter();
+  readonly #handshakeTimer: NodeJS.Timeout;
+  #hasHelloReply = false;
+  #isClosed = false;
+
+  constructor(host: string, port: number, tls: TlsState | undefined, hello: Hello, listener: ConnectionListener) {
+    this.#listener = listener;
+    // With TLS, this callback follows the checks of the certificate, which the access token must not precede.
+    const sendHello = (): void => this.sendFrame(toBinary(HelloSchema, hello));
+    this.#socket = tls
+      ? connectTls({ host, port, ...tls.createOptions() }, sendHello)
+      : connectTcp(port, host, sendHello);
+    this.#socket.setNoDelay(true);
+    this.#socket.on("data", (chunk) => this.#readFrames(chunk));
+    this.#socket.on("error", (error) => this.#handleError(error));
+    this.#socket.on("end", () => this.#handleError(new Error("the node has closed the connection")));
+    this.#handshakeTimer = setTimeoutAfterIo(() => {
+      if (!this.#hasHelloReply) this.#fail(FailureCode.UNAVAILABLE, `no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`);
+    }, HANDSHAKE_TIMEOUT_MS);
+  }
+
+  /** The frames that the caller adds are sent with all others of this tick. */
+  getWriter(): FrameWriter {
+    if (this.#writer.isEmpty) process.nextTick(() => this.#flush());
+    return this.#writer;
+  }
+
+  sendFrame(body: Uint8Array): void {
+    const writer = this.getWriter();
+    const offset = writer.beginFrame(body.length, 0);
+    writer.writeBytes(body);
+    writer.endFrame(offset);
+  }
+
+  close(): void {
+    this.#flush();
+    this.#isClosed = true;
+    clearTimeout(this.#handshakeTimer);
+    if (this.#hasHelloReply) {
+      this.#socket.destroySoon();
+      setTimeout(() => this.#socket.destroy(), CLOSE_TIMEOUT_MS).unref();
+    } else {
+      this.#socket.destroy();
+    }
+  }
+
+  #flush(): void {
+    if (!this.#writer.isEmpty && this.#socket.writable) this.#socket.write(this.#writer.takeFrames());
+  }
+
+  #readFrames(chunk: Buffer): void {
+    this.lastReceiveTime = getTime();
+    let reply: HelloReply | undefined;
+    let responses: Response[];
+    try {
+      const frames = this.#reader.addChunk(chunk, this.#hasHelloReply ? MAX_RESPONSE_BYTES : MAX_HELLO_REPLY_BYTES);
+      const replyFrame = this.#hasHelloReply ? undefined : frames.shift();
+      reply = replyFrame && fromBinary(HelloReplySchema, replyFrame);
+      responses = frames.map((frame) => fromBinary(ResponseSchema, frame));
+    } catch (error) {
+      this.#handleError(error as Error);
+      return;
+    }
+    if (reply && !this.#isClosed) {
+      this.#hasHelloReply = true;
+      clearTimeout(this.#handshakeTimer);
+      this.#listener.onHelloReply(reply);
+    }
+    for (const response of responses) {
+      if (!this.#isClosed) this.#listener.onResponse(response);
+    }
+  }
+
+  #handleError(error: NodeJS.ErrnoException): void {
+    // The error of a host with several addresses has a code but no message.
+    const cause = getMessage(error).trim() || error.code;
+    if (this.#hasHelloReply) {
+      this.#fail(FailureCode.UNAVAILABLE, `the connection has failed: ${cause}`);
+    } else if (this.#socket instanceof TLSSocket && this.#socket.authorizationError) {
+      this.#fail(FailureCode.UNAUTHENTICATED, `the node's certificate is rejected: ${cause}`);
+    } else if (/^ERR_SSL_.*ALERT/.test(error.code ?? "")) {
+      this.#fail(FailureCode.UNAUTHENTICATED, `the node has rejected TLS or the client's certificate: ${error.code}`);
+    } else if (error instanceof AggregateError || error.syscall === "connect" || error.syscall === "getaddrinfo") {
+      this.#fail(FailureCode.UNAVAILABLE, `cannot connect: ${cause}`);
+    } else {
+      this.#fail(
+        FailureCode.UNAVAILABLE,
+        `the handshake has failed (${cause}); check that both ends use TLS, or neither`,
+      );
+    }
+  }
+
+  #fail(code: FailureCode, message: string): void {
+    if (!this.#isClosed) this.#listener.onFailure(code, message);
+  }
+}

@@ -1,0 +1,134 @@
+import { computeBackoff } from "../waiting.js";
+import { FailureCode, type Route, type RouteMember } from "../wire/failure_pb.js";
+import type { Node } from "./node.js";
+import type { Pool } from "./pool.js";
+
+/** A paused node accepts a connection but does not finish the handshake, so the next is tried after this delay. */
+const CONNECT_STAGGER_MS = 50;
+// For these times, all other members are preferred to one that has stalled, and to a backup that has refused.
+const STALL_DEMOTION_MS = 2000;
+const REFUSAL_DEMOTION_MS = 5000;
+/** Keeps a standby connection open, and reveals its silent failure. */
+const STANDBY_PING_DELAY_MS = 10_000;
+
+class Member {
+  readonly name: string;
+  /** Orders the backups, and all members once the group has asked its clients to spread. */
+  readonly randomRank = Math.random();
+  /** Undefined while the address is unknown. */
+  node: Node | undefined;
+  avoidedUntil = 0;
+  demotedUntil = 0;
+
+  constructor(name: string) {
+    this.name = name;
+  }
+
+  isUsable(now: number): boolean {
+    return now >= this.avoidedUntil && (this.node?.isResponsive(now) ?? false);
+  }
+
+  /** Returns `now` for a member that is not demoted. */
+  getDemotionEnd(now: number): number {
+    return this.node?.isStopping ? Number.MAX_VALUE : Math.max(now, this.demotedUntil);
+  }
+}
+
+/** Keeps the newest route of one group, and orders its members by preference. */
+export class MemberSelector {
+  refusalCount = 0;
+  readonly #pool: Pool;
+  #epoch = 0n;
+  #view = 0n;
+  #primary = "";
+  #isSpread = false;
+  #members: Member[] = [];
+
+  constructor(pool: Pool) {
+    this.#pool = pool;
+  }
+
+  offerRoute(route: Route): void {
+    const order = route.epoch - this.#epoch || route.view - this.#view;
+    if (order < 0n) return;
+    if (order > 0n || route.primary) {
+      this.#epoch = route.epoch;
+      this.#view = route.view;
+      this.#primary = route.primary;
+    }
+    this.#isSpread ||= route.spreadClients;
+    const getRank = (member: Member): number =>
+      member.name === this.#primary && !this.#isSpread ? -1 : member.randomRank;
+    this.#members = route.members
+      .map(({ node }) => this.#members.find((member) => member.name === node) ?? new Member(node))
+      .sort((left, right) => getRank(left) - getRank(right));
+    for (const entry of route.members) this.updateAddress(entry);
+    if (order > 0n) {
+      // A view change explains the earlier refusals.
+      this.refusalCount = 0;
+      for (const member of this.#members) {
+        member.avoidedUntil = 0;
+        if (member.name === this.#primary) member.demotedUntil = 0;
+      }
+    }
+  }
+
+  updateAddress({ node, address }: RouteMember): void {
+    const member = this.#members.find(({ name }) => name === node);
+    if (member && address) member.node = this.#pool.getNode(address);
+  }
+
+  listNodes(): Node[] {
+    return this.#members.flatMap(({ node }) => node ?? []);
+  }
+
+  isUsable(node: Node, now: number): boolean {
+    return this.#findMember(node)?.isUsable(now) ?? node.isResponsive(now);
+  }
+
+  recordStall(node: Node, now: number): void {
+    const member = this.#findMember(node);
+    if (member) member.demotedUntil = now + STALL_DEMOTION_MS;
+  }
+
+  recordRefusal(node: Node, code: FailureCode, now: number, minDelayMs: number): void {
+    const member = this.#findMember(node);
+    if (!member) return;
+    if (code === FailureCode.NOT_PRIMARY && member.name !== this.#primary) {
+      member.demotedUntil = now + REFUSAL_DEMOTION_MS;
+    }
+    const delayMs = Math.max(minDelayMs, computeBackoff(this.refusalCount++, 5, 500));
+    member.avoidedUntil = Math.max(member.avoidedUntil, now + delayMs);
+  }
+
+  /** Keeps a connection to the member that would follow `current`, so that a failover needs no handshake. */
+  maintainStandby(current: Node, now: number): void {
+    for (const node of this.listNodes()) {
+      if (node === current || node.isStopping) continue;
+      node.connect(now);
+      node.pingIfSilent(now, STANDBY_PING_DELAY_MS);
+      if (!node.problem) return;
+    }
+  }
+
+  /** Returns the most preferred usable member, and starts to connect to a better one. */
+  selectMember(now: number): Node | undefined {
+    const members = this.#members.some((member) => member.getDemotionEnd(now) > now)
+      ? this.#members.toSorted((left, right) => left.getDemotionEnd(now) - right.getDemotionEnd(now))
+      : this.#members;
+    let mayConnect = true;
+    for (const member of members) {
+      const node = member.node;
+      if (member.isUsable(now)) return node;
+      if (node && mayConnect) {
+        node.connect(now);
+        mayConnect = !node.connection || node.isReady || now - node.connectStartTime >= CONNECT_STAGGER_MS;
+      }
+    }
+    return undefined;
+  }
+
+  #findMember(node: Node): Member | undefined {
+    return this.#members.find((member) => member.node === node);
+  }
+}

@@ -1,0 +1,123 @@
+import { computeBackoff } from "../waiting.js";
+import type { Call } from "./call.js";
+
+const MIN_WINDOW = 16;
+const MAX_WINDOW = 1024;
+/** Bounds the bytes that a renewal or a ping waits behind on its connection. */
+const MAX_IN_FLIGHT_BYTES = 1 << 20;
+// The time that a member which answers pings gets for a call follows recent long waits, within these limits.
+const MIN_STALL_TIMEOUT_MS = 500;
+const MAX_STALL_TIMEOUT_MS = 30_000;
+const STALL_MEMORY_MS = 30_000;
+
+/** A linked list of the unfinished calls of one kind, in the order of their start. It limits how many are in flight. */
+export class CallQueue {
+  first: Call | undefined;
+  inFlightCount = 0;
+  #last: Call | undefined;
+  /** All calls before this one are in flight. */
+  #cursor: Call | undefined;
+  #inFlightBytes = 0;
+  #window = MAX_WINDOW;
+  #pausedUntil = 0;
+  #overloadCount = 0;
+  /**
+   * Since when the current member has owed this queue a response. The wait continues across abandoned calls, so that
+   * short timeouts do not hide a stall, but it excludes the time without an attempt in flight.
+   */
+  #waitingSince = Infinity;
+  #idleSince = 0;
+  #stallTimeoutMs = 0;
+  #stallExpiry = 0;
+
+  addCall(call: Call): void {
+    call.previous = this.#last;
+    call.isQueued = true;
+    if (this.#last) this.#last.next = call;
+    this.first ??= call;
+    this.#cursor ??= call;
+    this.#last = call;
+  }
+
+  removeCall(call: Call): void {
+    const { previous, next } = call;
+    if (this.#cursor === call) this.#cursor = next;
+    if (previous) previous.next = next;
+    else this.first = next;
+    if (next) next.previous = previous;
+    else this.#last = previous;
+    call.previous = call.next = undefined;
+    call.isQueued = false;
+  }
+
+  listCalls(): Call[] {
+    const calls = [];
+    for (let call = this.first; call; call = call.next) calls.push(call);
+    return calls;
+  }
+
+  /** Must follow the end of an attempt whose call stays in the queue. */
+  rewind(): void {
+    this.#cursor = this.first;
+  }
+
+  /** Returns the first call without an attempt, if it may be sent now. The caller must send or fail it. */
+  takeSendable(now: number): Call | undefined {
+    if (now < this.#pausedUntil || this.inFlightCount >= this.#window || this.#inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+      return undefined;
+    }
+    while (this.#cursor?.node) this.#cursor = this.#cursor.next;
+    return this.#cursor;
+  }
+
+  recordAttemptStart(call: Call, now: number): void {
+    if (this.inFlightCount++ === 0) this.#waitingSince += Math.max(0, now - this.#idleSince);
+    this.#inFlightBytes += call.body.length;
+    this.#waitingSince = Math.min(this.#waitingSince, now);
+  }
+
+  recordAttemptEnd(call: Call, now: number): void {
+    this.#idleSince = now;
+    this.inFlightCount--;
+    this.#inFlightBytes -= call.body.length;
+  }
+
+  getWait(now: number): number {
+    return this.inFlightCount === 0 ? 0 : now - this.#waitingSince;
+  }
+
+  /** Whether the current member has answered no call of this queue for too long. */
+  isStalled(now: number): boolean {
+    return this.getWait(now) > this.#getStallTimeout(now);
+  }
+
+  /** Ends the wait at a response or a move. After a long wait, the next may be longer. */
+  restartWait(now: number): void {
+    const timeoutMs = this.#getStallTimeout(now);
+    // A pause of this process at most doubles the timeout.
+    const waitMs = Math.min(now - this.#waitingSince, timeoutMs, MAX_STALL_TIMEOUT_MS / 2);
+    if (waitMs > MIN_STALL_TIMEOUT_MS / 2) {
+      this.#stallTimeoutMs = Math.max(2 * waitMs, timeoutMs / 2);
+      this.#stallExpiry = now + STALL_MEMORY_MS;
+    }
+    this.#waitingSince = this.inFlightCount > 0 ? now : Infinity;
+  }
+
+  recordResult(): void {
+    this.#overloadCount = 0;
+    this.#window = Math.min(MAX_WINDOW, this.#window + 1);
+  }
+
+  recordOverload(now: number, minDelayMs: number): void {
+    // The refusals of one window count once.
+    if (now >= this.#pausedUntil) {
+      this.#pausedUntil = now + computeBackoff(this.#overloadCount++, 10, 500);
+      this.#window = Math.max(MIN_WINDOW, this.#window >> 1);
+    }
+    this.#pausedUntil = Math.max(this.#pausedUntil, now + minDelayMs);
+  }
+
+  #getStallTimeout(now: number): number {
+    return now < this.#stallExpiry ? this.#stallTimeoutMs : MIN_STALL_TIMEOUT_MS;
+  }
+}

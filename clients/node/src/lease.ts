@@ -1,0 +1,208 @@
+import type { Client } from "./client.js";
+import { leaseClock } from "./clock.js";
+import { type CallLimits, type CommandBody, getBody } from "./core/call.js";
+import type { Channel } from "./core/channel.js";
+import type { Group } from "./core/router.js";
+import {
+  createError,
+  getMessage,
+  NamespaceNotFoundError,
+  OutcomeUnknownError,
+  SessionEndedError,
+  type ViewstampError,
+} from "./errors.js";
+import type { Leadership, LossReason } from "./leadership.js";
+import type { LoadCursor, LoadReport } from "./loads.js";
+import { type Latch, Notifier, waitForPromise } from "./waiting.js";
+import { FailureCode } from "./wire/failure_pb.js";
+import type { CommandResult } from "./wire/namespace_pb.js";
+import type { SessionInfo } from "./wire/sessions_pb.js";
+import type { ShardResignReason } from "./wire/shards_pb.js";
+
+/** Timers do not count a suspension of the host, so no sleep until a deadline is longer than this. */
+const MAX_SLEEP_MS = 250;
+const RENEWAL_RETRY_DELAY_MS = 50;
+/** Separates the renewals of a session whose loads do not fit into one. */
+const LOAD_REPORT_DELAY_MS = 100;
+
+/**
+ * Lasts while the renewals extend its deadline in time. Each grant belongs to one period, so a grant that was held
+ * when the deadline passed stays lost after a later renewal.
+ */
+export class ValidityPeriod {
+  readonly grants = new Set<Leadership>();
+  /** A time of `leaseClock`. */
+  deadline: number;
+  #endReason: LossReason | undefined;
+
+  constructor(deadline: number) {
+    this.deadline = deadline;
+  }
+
+  /** Reads the clock, and ends the period at its deadline. Returns undefined while the period lasts. */
+  getEndReason(): LossReason | undefined {
+    if (!this.#endReason && leaseClock.readMs() >= this.deadline) this.#endGrants("deadline_passed");
+    return this.#endReason;
+  }
+
+  end(reason: LossReason): void {
+    if (!this.getEndReason()) this.#endGrants(reason);
+  }
+
+  #endGrants(reason: LossReason): void {
+    this.#endReason = reason;
+    for (const grant of this.grants) grant.lose(reason);
+  }
+}
+
+/** Renews one session, keeps its leadership deadline, and sends its commands. */
+export class Lease {
+  readonly client: Client;
+  readonly channel: Channel;
+  readonly group: Group;
+  readonly reference: { sessionId: bigint; generation: bigint };
+  readonly ttlMs: number;
+  /** The part of the TTL that is reserved for clock drift and for stopping work. */
+  readonly driftMarginMs: number;
+  /** Is aborted with a `SessionEndedError` once the session has ended locally. */
+  readonly signal: AbortSignal;
+  period: ValidityPeriod;
+  /** Runs when a renewal has started another period. */
+  onNewPeriod: (() => void) | undefined;
+  readonly #controller = new AbortController();
+  readonly #changed = new Notifier();
+  readonly #openingTime: number;
+  #acceptsGrants = true;
+
+  /** `sendTime` precedes the first send of the session's opening. */
+  constructor(client: Client, channel: Channel, group: Group, info: SessionInfo, sendTime: number) {
+    this.client = client;
+    this.channel = channel;
+    this.group = group;
+    this.reference = { sessionId: info.sessionId, generation: info.generation };
+    this.ttlMs = Number(info.ttlMillis);
+    this.driftMarginMs = this.ttlMs / 10;
+    this.signal = this.#controller.signal;
+    this.period = new ValidityPeriod(sendTime + this.ttlMs - this.driftMarginMs);
+    this.#openingTime = sendTime;
+  }
+
+  start(loads: LoadCursor): void {
+    void this.#watchDeadline();
+    void this.#renewPeriodically(loads);
+  }
+
+  /** Makes all present and future grants invalid. */
+  endGrants(reason: LossReason): void {
+    this.#acceptsGrants = false;
+    this.period.end(reason);
+  }
+
+  /** Ends the session locally, and stops its renewals. */
+  end(cause: string): void {
+    this.endGrants("session_ended");
+    this.#controller.abort(this.createEndedError(cause));
+    this.#changed.notify();
+  }
+
+  createEndedError(cause: string): ViewstampError {
+    return createError(FailureCode.SESSION_NOT_FOUND, `session ${this.reference.sessionId} has ended: ${cause}`);
+  }
+
+  /**
+   * Queues an idempotent command behind the client's earlier writes, without a timeout, and repeats it after an unknown
+   * outcome. It fails only if the command has had no effect, or the session has ended.
+   */
+  async runCommand(body: CommandBody): Promise<CommandResult> {
+    for (let isRepetition = false; ; isRepetition = true) {
+      try {
+        return getBody(await this.channel.write({ body }, { signal: this.signal, group: this.group }), "write");
+      } catch (error) {
+        this.signal.throwIfAborted();
+        if (error instanceof OutcomeUnknownError) continue;
+        if (isRepetition || error instanceof SessionEndedError || error instanceof NamespaceNotFoundError) {
+          this.end(getMessage(error));
+        }
+        throw this.signal.reason ?? error;
+      }
+    }
+  }
+
+  /** Returns the revision of a command that releases grants, or 0 if the session has ended instead. */
+  async runRelease(body: CommandBody): Promise<bigint> {
+    try {
+      return this.signal.aborted ? 0n : (await this.runCommand(body)).revision;
+    } catch (error) {
+      // Further renewals would keep grants that nobody uses.
+      this.end(`a release was refused: ${getMessage(error)}`);
+      return 0n;
+    }
+  }
+
+  /** Must follow the loss of the grant. With token 0 it ends the election's candidacy or grant. */
+  resign(election: string, token: bigint, reason?: ShardResignReason): Promise<bigint> {
+    return this.runRelease({ case: "resign", value: { election, session: this.reference, token, reason } });
+  }
+
+  /** The client continues `action` after an error. */
+  async waitForConfirmation(latch: Latch, action: string, { timeoutMs = Infinity, signal }: CallLimits): Promise<void> {
+    if (latch.isSet || (await waitForPromise(latch.wait(), timeoutMs, signal))) return;
+    const message = `${action} is unconfirmed: ${this.channel.describeProblem()}`;
+    throw createError(FailureCode.OUTCOME_UNKNOWN, message, signal?.reason);
+  }
+
+  /** Ends the grants at the deadline, also if the application does not check them. */
+  async #watchDeadline(): Promise<void> {
+    while (await this.#sleepUntil(this.period.deadline)) {
+      if (this.period.getEndReason()) await this.#changed.wait(MAX_SLEEP_MS);
+    }
+  }
+
+  async #renewPeriodically(loads: LoadCursor): Promise<void> {
+    for (let dueTime = this.#openingTime + this.ttlMs / 3; await this.#sleepUntil(dueTime);) {
+      dueTime = (await this.#renewSession(loads.takeReports())) + this.ttlMs / 3;
+      if (loads.hasUnsentLoads()) dueTime = Math.min(dueTime, leaseClock.readMs() + LOAD_REPORT_DELAY_MS);
+    }
+  }
+
+  /** Returns the time before the first send of the renewal that was acknowledged. */
+  async #renewSession(shardLoads: LoadReport[]): Promise<number> {
+    // An acknowledgement is worth less the older its send, so a late renewal is replaced.
+    const limits = { timeoutMs: Math.min(this.ttlMs / 2, 2 ** 31 - 1), signal: this.signal, group: this.group };
+    for (const startTime = leaseClock.readMs(); ;) {
+      const sendTime = leaseClock.readMs();
+      const delayMillis = Math.min(Math.floor(sendTime - startTime), 2 ** 31 - 1);
+      const value = { sessions: [this.reference], delayMillis, shardLoads };
+      const response = await this.channel.read({ case: "renewSessions", value }, limits).catch(() => undefined);
+      if (response) {
+        if (getBody(response, "renewSessions").ttlMillis[0]) this.#extendDeadline(sendTime);
+        else this.end("it has expired or was revoked");
+        return sendTime;
+      }
+      if (!(await this.#sleepUntil(leaseClock.readMs() + RENEWAL_RETRY_DELAY_MS))) return sendTime;
+    }
+  }
+
+  /** Checks the old deadline first, which may have passed unnoticed, as in a blocked event loop. */
+  #extendDeadline(sendTime: number): void {
+    const deadline = sendTime + this.ttlMs - this.driftMarginMs;
+    if (!this.period.getEndReason()) {
+      this.period.deadline = deadline;
+    } else if (this.#acceptsGrants) {
+      this.period = new ValidityPeriod(deadline);
+      this.#changed.notify();
+      this.onNewPeriod?.();
+    }
+  }
+
+  /** Returns false if the session ends first. */
+  async #sleepUntil(endTime: number): Promise<boolean> {
+    for (;;) {
+      if (this.group.endError) this.end(this.group.endError.message);
+      if (this.signal.aborted) return false;
+      const remainingMs = endTime - leaseClock.readMs();
+      if (remainingMs <= 0) return true;
+      await this.#changed.wait(Math.min(remainingMs, MAX_SLEEP_MS));
+    }
+  }
+}
