@@ -33,6 +33,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Packaging the client for applications](decisions/client-packaging.md)
 - [Which member a client uses, and what remains of a failover](decisions/client-policy.md)
 - [The Go client](decisions/go-client.md)
+- [The Node client](decisions/node-client.md)
 - [The Python client](decisions/python-client.md)
 - Experiment: [The cost of separate, mostly idle clients](experiments/separate-clients.md)
 
