@@ -210,6 +210,6 @@ public final class ClientBuilder {
 
     private @Nullable SessionRegistrar findRegistrar() {
         String socket = usesAgentVariable ? System.getenv(AgentProtocol.SOCKET_VARIABLE) : null;
-        return socket == null || socket.isEmpty() ? registrar : AgentRegistrar.getShared(Path.of(socket));
+        return socket == null || socket.isEmpty() ? registrar : AgentRegistrar.findShared(socket);
     }
 }

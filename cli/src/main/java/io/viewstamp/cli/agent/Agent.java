@@ -68,7 +68,7 @@ public final class Agent implements AutoCloseable {
     @Override
     public void close() {
         try {
-            SocketFiles.deleteFiles(files.path());
+            files.deleteUnlessReplaced();
         } catch (IOException e) {
             LOG.warn("Cannot delete {}: {}", files.path(), e.toString());
         }
@@ -121,9 +121,16 @@ public final class Agent implements AutoCloseable {
         registration.containerPidfd = CLOSED;
     }
 
+    /** Accepts all pending connections, because each poll takes time for every existing one. */
     private boolean tryAccept() {
         try {
-            registrations.add(new Registration(system.accept(files.listener())));
+            while (registrations.size() < MAX_CONNECTION_COUNT) {
+                int socket = system.accept(files.listener());
+                if (socket < 0) {
+                    break;
+                }
+                registrations.add(new Registration(socket));
+            }
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot accept a connection: {}", e.getMessage());

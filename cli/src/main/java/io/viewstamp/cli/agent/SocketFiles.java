@@ -7,13 +7,15 @@ import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** An agent's socket and its FIFO for tree tokens. All users may write to both, so the directory controls the access. */
-record SocketFiles(Path path, int listener, int tokenPipe) {
+record SocketFiles(Path path, Object fileKey, int listener, int tokenPipe) {
     private static final int FILE_TYPE_MASK = 0xF000;
     private static final int SOCKET_TYPE = 0xC000;
     private static final int FIFO_TYPE = 0x1000;
@@ -31,17 +33,33 @@ record SocketFiles(Path path, int listener, int tokenPipe) {
         }
         Path directory = path.toAbsolutePath().getParent();
         if (directory != null && !Files.isDirectory(directory)) {
-            Files.createDirectories(directory);
+            try {
+                Files.createDirectories(directory);
+            } catch (FileAlreadyExistsException e) {
+                throw new IOException(e.getFile() + " exists and is not a directory", e);
+            }
         }
         deleteFiles(path);
         int tokenPipe = system.createFifo(pipePath);
         Files.setPosixFilePermissions(pipePath, PosixFilePermissions.fromString("rw--w--w-"));
         int listener = system.listen(path);
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw-rw-"));
-        return new SocketFiles(path, listener, tokenPipe);
+        return new SocketFiles(path, readFileKey(path), listener, tokenPipe);
     }
 
-    static void deleteFiles(Path path) throws IOException {
+    /** Another agent can start on the same path once someone has deleted this socket, and must keep its files. */
+    void deleteUnlessReplaced() throws IOException {
+        if (Files.exists(path) && readFileKey(path).equals(fileKey)) {
+            deleteFiles(path);
+        }
+    }
+
+    /** The listener keeps its inode allocated, so no later file has the same key. */
+    private static Object readFileKey(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    }
+
+    private static void deleteFiles(Path path) throws IOException {
         Files.deleteIfExists(AgentProtocol.getTokenPipe(path));
         Files.deleteIfExists(path);
     }

@@ -75,8 +75,10 @@ final class SystemCalls {
         return callChecked("open", buffer.address(), O_RDWR | NONBLOCK_AND_CLOEXEC);
     }
 
+    /** Returns a negative value if no connection is pending. */
     int accept(int listener) throws IOException {
-        return callChecked("accept4", listener, 0, 0, NONBLOCK_AND_CLOEXEC);
+        int socket = call("accept4", listener, 0, 0, NONBLOCK_AND_CLOEXEC);
+        return socket < 0 && getErrno() == EAGAIN ? socket : checkResult("accept4", socket);
     }
 
     /** Returns the pid that has connected {@code socket}, or 0 if it is not in this pid namespace or below it. */

@@ -17,8 +17,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A command whose process tree cannot outlive a deadline. A separate watchdog process enforces the deadline while
@@ -100,10 +98,7 @@ public final class GuardedProcess {
     public static GuardedProcess startWithPipes(
             List<String> command, Map<String, String> addedEnvironment, TreeToken token, long deadlineNanos)
             throws InterruptedException {
-        GuardedProcess started = start(command, addedEnvironment, token, () -> deadlineNanos, Redirect.PIPE);
-        // Loads the classes that this call needs after a crash, while the command's shards wait for its result.
-        Thread.ofPlatform().daemon().start(() -> hasOnlyChild(started.watchdog.getPid()));
-        return started;
+        return start(command, addedEnvironment, token, () -> deadlineNanos, Redirect.PIPE);
     }
 
     private static GuardedProcess start(
@@ -118,8 +113,7 @@ public final class GuardedProcess {
         List<String> startCommand = new ArrayList<>(
                 List.of("setsid", "bash", "--norc", "-c", START_SCRIPT, "viewstamp", Long.toString(marker)));
         startCommand.addAll(command);
-        Set<ProcessHandle> inheritedProcesses =
-                ProcessHandle.current().descendants().collect(Collectors.toSet());
+        Set<ProcessHandle> inheritedProcesses = Set.copyOf(ProcessTree.listTrees(listOwnChildren()));
         Process process = null;
         try {
             process = Reaper.createBuilder(startCommand, addedEnvironment, token.transferToReaper())
@@ -135,7 +129,7 @@ public final class GuardedProcess {
             return guarded;
         } catch (IOException | UncheckedIOException e) {
             if (process != null) {
-                process.descendants().forEach(ProcessHandle::destroyForcibly);
+                ProcessTree.listTrees(List.of(process.toHandle())).reversed().forEach(ProcessHandle::destroyForcibly);
                 process.destroyForcibly();
             }
             throw new IllegalStateException("cannot start " + command.getFirst() + ": " + e.getMessage(), e);
@@ -146,7 +140,7 @@ public final class GuardedProcess {
     private static ProcessHandle waitForStoppedChild(Process reaper) throws InterruptedException {
         while (!reaper.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
             Optional<ProcessHandle> child =
-                    reaper.children().filter(GuardedProcess::isWaitingForStart).findAny();
+                    ProcessTree.listChildren(reaper.toHandle()).stream().filter(GuardedProcess::isWaitingForStart).findAny();
             if (child.isPresent()) {
                 return child.get();
             }
@@ -230,47 +224,29 @@ public final class GuardedProcess {
     }
 
     private List<ProcessHandle> listTree() {
-        return listRoots()
-                .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
-                .toList();
+        return ProcessTree.listTrees(listRoots());
     }
 
-    private Stream<ProcessHandle> listRoots() {
+    private List<ProcessHandle> listRoots() {
         if (process.isAlive()) {
-            return Stream.of(process.toHandle());
-        }
-        if (hasOnlyChild(watchdog.getPid())) {
-            return Stream.empty();
+            return List.of(process.toHandle());
         }
         // A reaper that was killed leaves orphans. No descendant of the command can be in this JVM's session.
         int ownSessionId = Libc.getSessionId(ProcessHandle.current().pid());
-        return ProcessHandle.current()
-                .children()
+        return listOwnChildren().stream()
                 .filter(child -> child.pid() != watchdog.getPid()
                         && !inheritedProcesses.contains(child)
-                        && Libc.getSessionId(child.pid()) != ownSessionId);
+                        && Libc.getSessionId(child.pid()) != ownSessionId)
+                .toList();
     }
 
-    /** {@link ProcessHandle#children} reads every process of the host, and a crashed command's grants wait for that. */
-    private static boolean hasOnlyChild(long childPid) {
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            for (Path thread : threads.toList()) {
-                String children = Files.readString(thread.resolve("children")).strip();
-                if (!children.isEmpty() && !children.equals(Long.toString(childPid))) {
-                    return false;
-                }
-            }
-            return true;
-        } catch (IOException | UncheckedIOException e) {
-            // A thread has ended, and has passed its children to another.
-            return false;
-        }
+    private static List<ProcessHandle> listOwnChildren() {
+        return ProcessTree.listChildren(ProcessHandle.current());
     }
 
     /** The JDK reaps only the processes that it has started. */
     private void reapOrphans() {
-        ProcessHandle.current()
-                .children()
+        listOwnChildren().stream()
                 .filter(child -> child.pid() != process.pid() && child.pid() != watchdog.getPid())
                 .forEach(orphan -> Libc.reapChild(orphan.pid()));
     }

@@ -13,6 +13,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class AgentRegistrar implements SessionRegistrar {
     private static final Logger LOG = LoggerFactory.getLogger(AgentRegistrar.class);
+    private static final String PROBLEM_FORMAT =
+            "Cannot use the agent at {}, so a crash leaves this process's grants until their TTL: {}";
     private static final long RECONNECT_DELAY_MILLIS = 250;
     private static final long REFUSAL_DELAY_MILLIS = 5000;
     private static final Map<Path, AgentRegistrar> SHARED_REGISTRARS = new ConcurrentHashMap<>();
@@ -57,6 +60,16 @@ public final class AgentRegistrar implements SessionRegistrar {
     /** Returns the registrar that all clients of this process share, so that they need one thread and one connection. */
     public static AgentRegistrar getShared(Path socket) {
         return SHARED_REGISTRARS.computeIfAbsent(socket, path -> new AgentRegistrar(path, ""));
+    }
+
+    /** Logs a warning and returns null if this JVM cannot encode {@code socketName}, as a non-ASCII one in the C locale. */
+    public static @Nullable AgentRegistrar findShared(String socketName) {
+        try {
+            return getShared(Path.of(socketName));
+        } catch (InvalidPathException e) {
+            LOG.warn(PROBLEM_FORMAT, socketName, e.getReason());
+            return null;
+        }
     }
 
     @Override
@@ -190,10 +203,7 @@ public final class AgentRegistrar implements SessionRegistrar {
     private void logProblem(String problem) {
         if (!problem.equals(loggedProblem)) {
             loggedProblem = problem;
-            LOG.warn(
-                    "Cannot use the agent at {}, so a crash leaves this process's grants until their TTL: {}",
-                    socket,
-                    problem);
+            LOG.warn(PROBLEM_FORMAT, socket, problem);
         }
     }
 }

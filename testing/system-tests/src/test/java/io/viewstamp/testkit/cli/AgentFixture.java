@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,9 @@ abstract class AgentFixture {
                 print_answer(connection)
                 return connection
             """;
+
+    static final List<String> NEW_PID_NAMESPACE =
+            List.of("unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc");
 
     static final String REGISTER_AND_WAIT = "connection = register_session(); input()";
 
@@ -118,6 +122,12 @@ abstract class AgentFixture {
                 ChildProcesses.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         processes.add(process.toHandle());
         return process;
+    }
+
+    void requirePidNamespaces() throws InterruptedException {
+        Process probe = startProcess(
+                Stream.concat(NEW_PID_NAMESPACE.stream(), Stream.of("true")).toList());
+        Assumptions.assumeTrue(probe.waitFor() == 0, "this user cannot create a pid namespace");
     }
 
     List<String> buildScriptCommand(String script, TestSession... sessions) {

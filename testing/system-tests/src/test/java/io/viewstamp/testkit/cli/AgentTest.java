@@ -7,21 +7,19 @@ import io.viewstamp.cli.process.Signal;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.testkit.cluster.AgentProcess;
+import io.viewstamp.testkit.process.ChildProcesses;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** What the agent takes as the proof of an exit, and what it does not. */
 class AgentTest extends AgentFixture {
-    private static final List<String> NEW_PID_NAMESPACE =
-            List.of("unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc");
-
     @Test
     void stoppedProcessKeepsItsSessionUntilItIsKilled() throws IOException {
         startAgent();
@@ -328,9 +326,46 @@ class AgentTest extends AgentFixture {
         waitForLaterReport();
     }
 
-    private void requirePidNamespaces() throws InterruptedException {
-        Process probe = startProcess(
-                Stream.concat(NEW_PID_NAMESPACE.stream(), Stream.of("true")).toList());
-        Assumptions.assumeTrue(probe.waitFor() == 0, "this user cannot create a pid namespace");
+    @Test
+    void stoppingAgentKeepsTheFilesOfItsSuccessor() throws Exception {
+        AgentProcess predecessor = startAgent();
+        Files.delete(socket);
+        startAgent();
+
+        predecessor.sendSignal(Signal.TERM);
+
+        assertThat(predecessor.getProcess().waitFor()).isZero();
+        assertThat(socket).exists();
+        assertThat(Path.of(socket + ".fifo")).exists();
+        waitForLaterReport();
+    }
+
+    @Test
+    void fileInsteadOfTheSocketDirectoryIsNamed() throws Exception {
+        Path file = Files.createFile(directory.resolve("file"));
+
+        Process agent = ChildProcesses.start(new ProcessBuilder(
+                        AgentProcess.buildCommand(file.resolve("agent.sock"), cluster.getEndpoints(), List.of()))
+                .redirectErrorStream(true));
+
+        assertThat(agent.inputReader(StandardCharsets.UTF_8).lines())
+                .anyMatch(line -> line.endsWith(file + " exists and is not a directory"));
+        assertThat(agent.waitFor()).isEqualTo(2);
+    }
+
+    @Test
+    void pendingConnectionsAreAllAccepted() throws IOException {
+        AgentProcess agent = startAgent();
+        agent.sendSignal(Signal.STOP);
+        Process worker = startProcess(buildScriptCommand("""
+                connections = [send_lines(create_hello()) for _ in range(100)]
+                print("connected", flush=True)
+                print({connection.recv(512) for connection in connections}, flush=True)
+                """));
+        assertThat(CommandRunner.readLine(worker)).isEqualTo("connected");
+
+        agent.sendSignal(Signal.CONT);
+
+        assertThat(CommandRunner.readLine(worker)).isEqualTo("{b'ok\\n'}");
     }
 }

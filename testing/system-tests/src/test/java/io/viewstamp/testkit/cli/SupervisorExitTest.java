@@ -93,15 +93,50 @@ class SupervisorExitTest extends AgentFixture {
         assertThat(startSupervisor("elect stopped", "exit 7").waitFor()).isEqualTo(7);
     }
 
+    /** The pid namespace contains the chain if the test fails. Its zombies make a scan of /proc slower than one fork. */
+    @Test
+    void chainOfForksOnABusyHostEndsBeforeTheWatchdogsDeadline() throws Exception {
+        requirePidNamespaces();
+        List<String> prefix = new ArrayList<>(NEW_PID_NAMESPACE);
+        prefix.addAll(List.of("python3", "-c", """
+                import os, subprocess, sys
+                for _ in range(1000):
+                    if os.fork() == 0:
+                        os._exit(0)
+                sys.exit(subprocess.call(sys.argv[1:]))
+                """));
+
+        Process supervisor = startSupervisor(prefix, "shards join chain --shards 1 --worker w --release-timeout 1s", """
+                read -r acquired
+                exec python3 -c '
+                import os, signal, time
+                signal.signal(signal.SIGTERM, signal.SIG_IGN)
+                print("started", flush=True)
+                while os.fork() == 0:
+                    os.setsid()
+                    time.sleep(0.002)
+                os._exit(7)
+                '
+                """);
+
+        assertThat(CommandRunner.readLine(supervisor)).isEqualTo("started");
+        assertThat(supervisor.waitFor(REPORT_TIMEOUT)).isTrue();
+        assertThat(supervisor.exitValue()).isEqualTo(7);
+    }
+
     private Process startSupervisor(String arguments) {
         return startSupervisor(arguments, COMMAND);
     }
 
     private Process startSupervisor(String arguments, String script) {
+        return startSupervisor(AgentProcess.buildClientPrefix(socket), arguments, script);
+    }
+
+    private Process startSupervisor(List<String> prefix, String arguments, String script) {
         List<String> allArguments = new ArrayList<>(List.of(arguments.split(" ", -1)));
         allArguments.addAll(List.of(
                 "--endpoints=" + String.join(",", cluster.getEndpoints()), "--ttl=60s", "--", "bash", "-c", script));
-        List<String> command = new ArrayList<>(AgentProcess.buildClientPrefix(socket));
+        List<String> command = new ArrayList<>(prefix);
         command.addAll(ChildProcesses.buildViewstampCommand("client", List.of(), allArguments));
         return startProcess(command);
     }
