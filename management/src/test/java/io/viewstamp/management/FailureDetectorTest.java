@@ -85,6 +85,8 @@ class FailureDetectorTest {
         assertThat(primary.manager.isReachable(backup.name)).isFalse();
         assertThat(backup.manager.isReachable(primary.name)).isFalse();
         cluster.runFor(ofSeconds(8));
+        assertThat(primary.manager.isReachable(backup.name)).isFalse();
+        assertThat(backup.manager.isReachable(primary.name)).isFalse();
         assertThat(otherBackup.unreachableVerdictCount).isZero();
 
         cluster.heal();
