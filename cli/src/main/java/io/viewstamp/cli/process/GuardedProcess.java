@@ -139,8 +139,9 @@ public final class GuardedProcess {
     /** Ignores a stop before the script has set its trap, which its process name shows. Returns {@code reaper} itself if it exits first. */
     private static ProcessHandle waitForStoppedChild(Process reaper) throws InterruptedException {
         while (!reaper.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-            Optional<ProcessHandle> child =
-                    ProcessTree.listChildren(reaper.toHandle()).stream().filter(GuardedProcess::isWaitingForStart).findAny();
+            Optional<ProcessHandle> child = ProcessTree.listChildren(reaper.toHandle()).stream()
+                    .filter(GuardedProcess::isWaitingForStart)
+                    .findAny();
             if (child.isPresent()) {
                 return child.get();
             }

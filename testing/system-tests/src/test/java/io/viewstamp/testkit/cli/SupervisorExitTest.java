@@ -106,7 +106,8 @@ class SupervisorExitTest extends AgentFixture {
                 sys.exit(subprocess.call(sys.argv[1:]))
                 """));
 
-        Process supervisor = startSupervisor(prefix, "shards join chain --shards 1 --worker w --release-timeout 1s", """
+        Process supervisor =
+                startSupervisor(prefix, "shards join chain --shards 1 --worker w --release-timeout 1s", """
                 read -r acquired
                 exec python3 -c '
                 import os, signal, time
