@@ -43,6 +43,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Supervised commands
 
+- [Faults around the agent's socket](agent-sockets.md)
 - [A blocked standard output ended the command of `shards join`](blocked-output-ends-worker.md)
 - [The command of `elect` got another `JAVA_HOME`](command-gets-other-environment.md)
 - [The command of `elect` lost `IFS`, `PS1` and `RANDOM`](command-loses-shell-variables.md)
@@ -305,6 +306,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [One-way and partial link faults cost live workers their grants](link-faults-cost-grants.md)
 - [A start at the path before a move marked the moved directory as old](old-copy-at-another-path.md)
 - [A slow reader of a JSON response is closed as stalled](slow-json-reader-counts-as-stalled.md)
+- [`shards join` could not end a chain of forks on a busy host](supervisor-scans-all-processes.md)
 
 ## Security
 
