@@ -43,6 +43,8 @@ owner's last checkpoint and the successor's grant. Times are p50 / p99 in millis
 | One release per owner and successor at a time | 11 / 42 | 1.9 / 11 | 5.2 / 16 | 3.9 / 15 | 3.1% | 46 |
 | The same with load reports and the agent | 13 / 40 | 2.1 / 10 | 5.8 / 17 | 4.6 / 16 | 4.7% | 51 |
 | The same under `shards join`, with 20 ms between rounds | 14 / 38 | 1.5 / 10 | 7.9 / 21 | 3.8 / 13 | 6.6% | 82 |
+| Final, under `shards join`; 0.4 stolen cores | 16 / 30 | 1.8 / 8.4 | 7.9 / 19 | 5.7 / 12 | 11% | 77 |
+| Final, in Java; **4 stolen cores, so it supports no claim** | 19 / 53 | 4.0 / 16 | 7.7 / 23 | 6.7 / 22 | 42% | 66 |
 
 **Most of the time was queueing.** Each of the three stages took 30 ms for 1,000 simultaneous handoffs, and 2 to 5 ms for 10. A shard that waits in the planner is served, and one that waits in a worker or a node is not.
 So `ReleasePacer` releases in rounds. A round that takes 100 ms doubles the next one, so slow `onReleased` callbacks need about seven rounds for 100 shards. It costs about 1.2 s per step of this deploy.
@@ -56,12 +58,27 @@ The slow handoffs of the fourth row, by comparison with the nodes' safepoint log
 | A collector pause of a node, 10 to 27 ms | 131 | None |
 | A JVM's first acquisition: 12 ms until `onAcquired` instead of 6, and 20 under `shards join`. With 100 shards per worker this alone is 1% of the handoffs. | 74 | `HandoffWarmUp` also runs a preparation and the parser. The benchmark's worker runs its own handoff code once before it joins. |
 
+The final rows have both changes; neither was measured alone. Under `shards join` the p99 fell from 38 to 30 ms, the maximum from 89 to 52, and the p99 of plain writes during the deploy from 19 to 12.
+
+**The deploy's target of 20 ms is missed:** 30 ms under `shards join`, and 40 ms in the last valid run in Java. Moves per shard were 1.00 to 1.05. The median is now the limit: it leaves 4 ms for any pause.
+Two writes and a read should take about 5 ms. A resignation takes three to four times as long as the checkpoint before it, and the read three times. The likely causes, which were not
+separated, are the update of 100 routers after each grant, and client code that a worker interprets because it runs it only 100 times. A first acquisition still takes 10 ms more than the others.
+
+| With one standby, 5 workers of one zone | Unserved p50 / p99, before the changes | Final |
+|---|---|---|
+| `crash` under `shards join` | 191 / 272 | 144 / 196 |
+| `kill` in Java, beside the agent | 189 / 194 | 114 / 129 |
+
+The target of 250 ms is met in those single runs. The final build also loads, at its start, the classes with which `shards join` checks for descendants, and has other changes of the agent and the nodes.
+If an owner and its only standby fail together, the shard needs its whole warm-up.
+
 ## What failed
 
 - **Balancing took shards from their standbys.** A worker gives up shards that it does not own yet first, because that used to be free. After a crash those were the ones just assigned to standbys, and 20 of 40 went to a cold worker. Prepared shards now have a tier that balancing cannot take.
 - **"A standby gets a leaving owner's shard" defeats a deploy:** the standby is usually an old worker that leaves next. A worker that waits for a leave has precedence. Its flag ends only after the last leaver's shards are placed, although the versions are equal by then.
 - **The heap.** Four more fields in each shard's view, and empty standby indexes in each set, failed `HeapAccountingTest` by 1.6% and 0.4%. Both are now allocated only where they are used.
 - **A worker with a maximum missed standbys** when its capacity became free. The property test found it, by comparing the state before and after a view change.
+- **A client test failed in 2% of its runs.** It expected every resignation at one node, but its script never answers the stream of grants that a client reopens after 60 s. With some random seeds the write then went to another member, which is allowed. The test now reads all nodes, and passes 300 seeds.
 
 ## Checks that fail without their rule
 
