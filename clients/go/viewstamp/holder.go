@@ -65,12 +65,13 @@ func (h *shardHolder) acquireShard(predecessors []*callbackSequence, prepared *p
 	for index := 0; index < len(predecessors) && err == nil; index++ {
 		err = h.waitForCallback(predecessors[index].finished, "ReleaseTimeout", m.options.ReleaseTimeout)
 	}
-	if err == nil && ownership.IsLeader() {
-		if prepared != nil {
-			// If a leave has ended the preparation first, this waits for its OnDiscard.
-			prepared.cancel(errAcquired)
-			<-prepared.sequence.finished
-		}
+	starts := err == nil && ownership.IsLeader()
+	if starts && prepared != nil && !prepared.markAcquired() {
+		// A leave has ended the preparation first, and the grant can end during its OnDiscard.
+		err = h.waitForCallback(prepared.sequence.finished, "ReleaseTimeout", m.options.ReleaseTimeout)
+		starts = err == nil && ownership.IsLeader()
+	}
+	if starts {
 		h.isStarted.Store(true)
 		if m.listener.OnAcquired != nil {
 			err = m.listener.OnAcquired(ownership.Context(), h.shard, ownership.token)

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
@@ -36,6 +36,7 @@ type ShardMembership struct {
 	left chan struct{}
 	// Tokens up to this revision belong to earlier memberships of the session. Once left is closed, that includes this one.
 	tokenFloor int64
+	hasFailed  atomic.Bool
 
 	// The stream of grants takes updateMutex under the mutex of package core, so no call of that package may hold it.
 	updateMutex sync.Mutex
@@ -167,6 +168,18 @@ func (m *ShardMembership) Done() <-chan struct{} {
 // The client's timeout starts after the callbacks. After an error the leave continues.
 func (m *ShardMembership) Leave(ctx context.Context) error {
 	m.startLeave(Resigned, m.options.LeaveTimeout)
+	return m.waitUntilLeft(ctx)
+}
+
+// LeaveAfterFailure is a [ShardMembership.Leave] that waits for no successor, and reports that the application has failed.
+// A set without other workers then stays listed with unowned shards, and a crash loop does not extend RejoinTimeout.
+func (m *ShardMembership) LeaveAfterFailure(ctx context.Context) error {
+	m.hasFailed.Store(true)
+	m.startLeave(Resigned, 0)
+	return m.waitUntilLeft(ctx)
+}
+
+func (m *ShardMembership) waitUntilLeft(ctx context.Context) error {
 	waitForSignal(ctx, m.stopped)
 	return m.lease.waitForConfirmation(ctx, m.left, fmt.Sprintf("the leave of shard set %q", m.shardSet))
 }
@@ -234,37 +247,35 @@ func sendJoin(lease *lease, request *wire.JoinShardSetRequest) (*wire.ShardMembe
 }
 
 func (m *ShardMembership) createLeaveRequest() *wire.LeaveShardSetRequest {
-	return &wire.LeaveShardSetRequest{ShardSet: m.shardSet, Session: m.lease.reference}
+	return &wire.LeaveShardSetRequest{ShardSet: m.shardSet, Session: m.lease.reference, Failed: m.hasFailed.Load()}
 }
 
 // startLeave ends all preparations. After leaveTimeout it cancels the grants that the set has not asked for, with reason,
-// which is ReleaseRequested after a replacement. Only its first call has an effect.
+// which is ReleaseRequested after a replacement. A later call can only end that wait, with a leaveTimeout of 0.
 func (m *ShardMembership) startLeave(reason LossReason, leaveTimeout time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isLeaving {
+		if leaveTimeout == 0 {
+			m.cancelGrants(reason)
+		}
 		return
 	}
 	m.isLeaving, m.isReplaced = true, reason == ReleaseRequested
 	m.cancelActive()
-	if len(m.holders) > 0 && !m.isReplaced {
+	// A close of the session can overtake the leave, so a failure is always reported here too.
+	if (len(m.holders) > 0 || m.hasFailed.Load()) && !m.isReplaced {
 		// This precedes the resignations, so that no shard returns to this member.
 		command := m.lease.startCommand(&wire.Command{Body: &wire.Command_StartLeavingShardSet{StartLeavingShardSet: m.createLeaveRequest()}})
 		m.leaveStart = &command
 	}
 	// No holder starts from here on.
-	holders := slices.Collect(maps.Values(m.holders))
-	cancelGrants := func() {
-		for _, holder := range holders {
-			holder.ownership.lose(reason)
-		}
-	}
 	if leaveTimeout <= 0 {
-		cancelGrants()
+		m.cancelGrants(reason)
 	}
 	go func() {
 		if leaveTimeout > 0 {
-			defer time.AfterFunc(leaveTimeout, cancelGrants).Stop()
+			defer time.AfterFunc(leaveTimeout, func() { m.startLeave(reason, 0) }).Stop()
 		}
 		if m.predecessorStopped != nil {
 			<-m.predecessorStopped
@@ -272,4 +283,11 @@ func (m *ShardMembership) startLeave(reason LossReason, leaveTimeout time.Durati
 		m.running.Wait()
 		close(m.stopped)
 	}()
+}
+
+// cancelGrants needs the mutex.
+func (m *ShardMembership) cancelGrants(reason LossReason) {
+	for _, holder := range m.holders {
+		holder.ownership.lose(reason)
+	}
 }

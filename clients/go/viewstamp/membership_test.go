@@ -129,3 +129,14 @@ func TestOnReplacedMayCloseTheClient(t *testing.T) {
 	checkNoError(t, receiveValue(t, closeErrors))
 	checkEqual(t, "IsReplaced", predecessor.IsReplaced(), true)
 }
+
+func TestSetStaysListedOnlyAfterAFailure(t *testing.T) {
+	for expectedCount, leave := range []func(*ShardMembership, context.Context) error{(*ShardMembership).Leave, (*ShardMembership).LeaveAfterFailure} {
+		namespace, shardSet := connectToCluster(t), createName()
+		membership := joinSet(openSession(namespace), shardSet, 1, nil, ShardOptions{})
+		waitForShardCount(t, membership, 1)
+		checkNoError(t, leave(membership, background))
+		owners := must(must(namespace.ObserveShardSet(background, shardSet)).Current())
+		checkEqual(t, "ShardCount", owners.ShardCount, expectedCount)
+	}
+}

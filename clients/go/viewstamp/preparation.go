@@ -53,6 +53,12 @@ func (p *preparation) prepareShard(predecessors []*callbackSequence) {
 	m.reporter.addResult(m, &wire.ReportPreparationsRequest_Result{Shard: uint32(p.shard), Id: p.id, Failed: err != nil})
 }
 
+// markAcquired ends the preparation without OnDiscard, and returns false if it has ended before.
+func (p *preparation) markAcquired() bool {
+	p.cancel(errAcquired)
+	return errors.Is(context.Cause(p.ctx), errAcquired)
+}
+
 func (p *preparation) finish() {
 	m := p.membership
 	<-p.returned

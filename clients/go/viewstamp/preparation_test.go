@@ -99,6 +99,52 @@ func TestGrantAtTheLeaveTimeoutWaitsForOnPrepare(t *testing.T) {
 	successor.expectEvents(t, "acquired")
 }
 
+func TestGrantThatEndsDuringOnDiscardIsNotAcquired(t *testing.T) {
+	shardSet := createName()
+	owner := joinPreparingWorker(t, shardSet, ShardOptions{LeaveTimeout: -1})
+	owner.expectEvents(t, "acquired")
+	configureStandby(owner.ShardMembership)
+	events, unblocked := make(chan string, 100), make(chan struct{})
+	successor := joinSet(openSession(connectToCluster(t)), shardSet, 1, &ShardListener{
+		OnPrepare: func(ctx context.Context, _ int) error {
+			events <- "prepare"
+			<-ctx.Done()
+			return ctx.Err()
+		},
+		OnDiscard: func(int) {
+			<-unblocked
+			events <- "discard"
+		},
+		OnAcquired: func(context.Context, int, FencingToken) error {
+			events <- "acquired"
+			return nil
+		},
+	}, ShardOptions{ReleaseTimeout: 5 * time.Second})
+	checkEqual(t, "the callback", receiveValue(t, events), "prepare")
+	checkNoError(t, owner.Leave(background))
+	waitUntil(t, "the successor's grant", func() bool { return successor.getHolder(0) != nil })
+	holder := successor.getHolder(0)
+
+	checkNoError(t, successor.Leave(background))
+	close(unblocked)
+
+	checkEqual(t, "the callback", receiveValue(t, events), "discard")
+	receiveValue(t, holder.sequence.finished)
+	checkEqual(t, "the number of further callbacks", len(events), 0)
+}
+
+func TestFailureEndsTheWaitForSuccessors(t *testing.T) {
+	owner, successor := startOwnerAndSuccessor(t, ShardOptions{LeaveTimeout: time.Hour})
+	leaveErrors := make(chan error)
+	go func() { leaveErrors <- owner.Leave(background) }()
+	successor.expectEvents(t, "prepare")
+	go func() { leaveErrors <- owner.LeaveAfterFailure(background) }()
+	owner.expectEvents(t, "released")
+	checkNoError(t, errors.Join(receiveValue(t, leaveErrors), receiveValue(t, leaveErrors)))
+	successor.prepareResults <- nil
+	successor.expectEvents(t, "acquired")
+}
+
 func TestFailedOrAbandonedPreparationIsDiscarded(t *testing.T) {
 	owner, successor := startOwnerAndSuccessor(t, ShardOptions{LeaveTimeout: -1})
 	configureStandby(owner.ShardMembership)
