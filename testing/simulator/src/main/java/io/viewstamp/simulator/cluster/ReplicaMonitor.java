@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Observes every replica, and checks after each step that the members of a group agree. */
 public final class ReplicaMonitor {
+    /** {@code CheckpointStore} syncs no incomplete file below this size. */
+    private static final int MIN_INCOMPLETE_CHECKPOINT_BYTES = 4 << 20;
+
     /** Stands for an entry that the protocol itself appends, such as the first one of a view. */
     static final byte[] NO_COMMAND = new byte[0];
 
@@ -254,7 +257,7 @@ public final class ReplicaMonitor {
 
     /**
      * The state machine is deterministic, so checkpoints of one group and op-number are identical. A large file is also synced
-     * while it is incomplete, so one content may be a prefix of the other. A complete file is none, because it ends with a checksum.
+     * while it is incomplete, so one content may be a prefix of the other.
      */
     void checkCheckpoint(String fileName, byte[] content) {
         String position = fileName.substring(0, fileName.lastIndexOf('-'));
@@ -262,9 +265,11 @@ public final class ReplicaMonitor {
         if (expected != null) {
             scheduler.incrementCounter("node.checkpoints_compared");
             int offset = Arrays.mismatch(expected, content);
-            if (offset == expected.length) {
+            boolean isIncomplete =
+                    offset == Math.min(expected.length, content.length) && offset >= MIN_INCOMPLETE_CHECKPOINT_BYTES;
+            if (isIncomplete && offset == expected.length) {
                 checkpointsByPosition.put(position, content);
-            } else if (offset >= 0 && offset < content.length) {
+            } else if (!isIncomplete && offset >= 0) {
                 reportViolation("two replicas differ at byte " + offset + " of " + position);
             }
         }
