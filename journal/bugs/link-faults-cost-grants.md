@@ -25,4 +25,5 @@ Before, two faults caused 80 new grants each: a primary that hears neither backu
 
 **Cost.** An idle node of 60 sends 150 management messages a second instead of 105, on a simulated clock. Link probes come on top: four messages a second for each peer.
 
-**Limit.** The last two fixes are in the Java client only. They matter if a worker has lost its own link to one member while the members have a fault among them.
+**Other clients.** The last two fixes are in the Java client. They matter if a worker has lost its own link to one member while the members have a fault among them.
+The Go and Python clients need neither: they dial the next member after 50 ms, and have no period without dialing. That follows from their code and a unit test; `LinkFaultTest` runs only the Java client.

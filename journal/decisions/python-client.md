@@ -9,12 +9,23 @@ A Python worker needed a JVM beside it for shard sets, and another for each fenc
 | Question | Chosen | Rejected |
 |---|---|---|
 | Where does the core run? | On the application's event loop. The blocking form runs the same code on a thread. | Always on its own thread: renewals would survive a blocked loop, but a frozen worker should lose its shards, and each asyncio call would pay two thread switches. |
-| Hedging | All calls in flight use one member, and only the latest attempt is awaited. A late call causes a ping after 20 ms, and a move after another 20 ms. | Java's concurrent attempts and standby connection. The failover times below show no need. The price was [one bug](../bugs/python-calls-move-for-ever.md). |
+| Hedging | All calls in flight use one member, and only the latest attempt is awaited. A late call causes a ping after 20 ms, and a move after another 20 ms. | Java's concurrent attempts. The failover times below show no need. The price was [one bug](../bugs/python-calls-move-for-ever.md). |
 | Operations | Coroutines | Eager futures need no task, but `create_task` and `TaskGroup` refuse them. |
 | Generated code | Committed, from protoc 25. It loads on protobuf 4.21 and 7, which the tests run. | protoc 33 emits a check that refuses older runtimes. Generating at installation needs a compiler. No test compares it with the `.proto` files, because additions do not concern the client and the conformance suite covers the rest. |
 | Fork | Each check of a grant compares the pid. A hook also redirects the child's copies of the sockets to the null device. | Closing them would free descriptor numbers that the child's objects still use, and closing the transports would change the epoll set that it shares with the parent. |
 | Blocking callbacks | A pool that adds up to 16 threads per 10 ms while callbacks wait, and [fewer while the event loop is late](../bugs/python-callbacks-delay-renewals.md) | A fixed pool lets a release time out before its callback starts. So did my first version, a thread per callback behind a semaphore, with 65,536 shards. |
 | Grants | Delivered 64 per iteration of the loop | All at once: a worker with 65,536 shards missed its renewals and lost them all, at 800 MB. |
+| Standby connection | One, from half a second after the first call. The client also leaves a node that announces its stop, and moves its streams after a ping is 400 ms late. | None, as at first: the failover times below show no need for one client, but all clients of a failed node would start their handshakes together. |
+
+### Preparations
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who ends a preparation whose shard is granted? | The grant takes it out of the table as it arrives. Whoever then starts or declines the grant ends it. | Go delivers the grants before it reads the update's preparations. Here they are delivered 64 per iteration, so the same update would discard the state of all later ones. |
+| `on_prepare` fails | `on_discard` follows at once. | Waiting for the set to end the preparation, as Java and Go do. A grant that overtakes the report then starts on incomplete state without a discard. |
+| A preparation ends while its coroutine runs | It runs to its end. | Cancelling the task has no counterpart for threads, so the two forms would differ. |
+| A close with a leave timeout | The session is "closing": it refuses new campaigns and joins, resigns its elections, and keeps its shards valid. | The earlier single state made every grant invalid at the start of the close. |
+| A join while the session's earlier membership still leaves | The new membership passes each grant to its predecessor too. | Only the latest membership got them, so the earlier one would miss its release requests until the leave timeout. |
 
 ## Measurements
 

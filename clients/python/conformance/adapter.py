@@ -108,6 +108,14 @@ class RemoteListener(viewstamp.ShardListener):
             raise RuntimeError(f"the suite fails the callback for {event}")
 
 
+class PreparingListener(RemoteListener):
+    async def on_prepare(self, shard: int) -> None:
+        await self._run_callback({"type": "prepare", "shard": shard})
+
+    async def on_discard(self, shard: int) -> None:
+        await self._run_callback({"type": "discard", "shard": shard})
+
+
 class Adapter:
     """Has one method `run_OP` for each command. The dictionaries are keyed by command id."""
 
@@ -255,14 +263,20 @@ class Adapter:
         self.forward_events(command, observation, encode_leader)
 
     async def run_join_shard_set(self, command: Json) -> None:
+        leave_timeout_ms = command.get("leave_timeout_ms")
         options = viewstamp.ShardOptions(
             instance_id=command.get("instance_id", ""),
             max_shards=command.get("max_shards"),
             weight=command.get("weight", 1),
             key_hashing=command.get("key_hashing", False),
             release_timeout=command.get("release_timeout_ms", 30_000) / 1000,
+            preparation_timeout=command.get("preparation_timeout_ms", 60_000) / 1000,
+            leave_timeout=None if leave_timeout_ms is None else leave_timeout_ms / 1000,
+            zone=command.get("zone", ""),
+            version=command.get("version", ""),
         )
-        listener = self.listeners[command["id"]] = RemoteListener(command["id"])
+        listener_type = PreparingListener if command.get("prepare") else RemoteListener
+        listener = self.listeners[command["id"]] = listener_type(command["id"])
         self.objects[command["id"]] = await self.objects[command["target"]].join_shard_set(
             command["shard_set"], command["shard_count"], command["worker"], listener, options
         )

@@ -41,11 +41,27 @@ class ShardOptions:
     """Whether the worker takes indexes beyond the count with which it has joined."""
     key_hashing: bool = False
     """Whether the worker maps keys to shards with that count. The set then refuses any other."""
+    preparation_timeout: float = 60
+    """How long the worker may take to complete its next preparation."""
+    leave_timeout: float | None = None
+    """How long a leave or a close goes on serving the shards whose successors still prepare.
+
+    None stands for 20 s if the listener overrides `on_prepare`, and for 0 otherwise.
+    """
+    zone: str = ""
+    """The worker's failure domain. The standbys of its shards are in another, if there is one."""
+    version: str = ""
+    """The application's version, which lets a deploy move each shard once."""
 
     def __post_init__(self) -> None:
         check_name("instance_id", self.instance_id)
         check_integer("weight", self.weight, 1, _MAX_WEIGHT)
         check_seconds("release_timeout", self.release_timeout)
+        check_seconds("preparation_timeout", self.preparation_timeout)
+        check_name("zone", self.zone)
+        check_name("version", self.version)
+        if self.leave_timeout is not None and self.leave_timeout != 0:
+            check_seconds("leave_timeout", self.leave_timeout)
         if self.max_shards is not None:
             check_integer("max_shards", self.max_shards, 1, MAX_SHARD_COUNT)
         if self.rejoin_timeout != 0:
@@ -57,7 +73,7 @@ class ShardOptions:
 
 
 class ShardListener(abc.ABC):
-    """The callbacks of a worker. Those of one shard alternate, and never overlap.
+    """The callbacks of a worker. Those of one shard never overlap.
 
     Callbacks of different shards run concurrently: each on a thread in the blocking client, and as
     a task in the asyncio client, where they may be coroutines.
@@ -71,9 +87,25 @@ class ShardListener(abc.ABC):
     def on_released(self, shard: int, reason: LossReason) -> Awaitable[None] | None:
         """Stops work. In a handoff, fenced writes succeed until this returns."""
 
+    def on_prepare(self, shard: int) -> Awaitable[None] | None:
+        """Loads a shard's state while another worker serves it, and returns when that is ready.
+
+        A worker prepares only if its listener overrides this method. It gives no right to write.
+        `on_acquired` or `on_discard` follows. If it raises, the owner keeps the shard.
+        """
+        return None
+
+    def on_discard(self, shard: int) -> Awaitable[None] | None:
+        """Drops the state of a preparation that has failed, or that no `on_acquired` follows."""
+        return None
+
     def on_replaced(self) -> Awaitable[None] | None:
         """A later process has taken over the instance id, and this worker has left the set."""
         return None
+
+
+def overrides_on_prepare(listener: ShardListener) -> bool:
+    return getattr(listener.on_prepare, "__func__", None) is not ShardListener.on_prepare
 
 
 @dataclass(frozen=True)

@@ -27,6 +27,9 @@ _TICK_SECONDS = 0.01
 
 _MAX_FAILOVER_COUNT = 6
 
+# A node below this feature level ignores `hashes_keys`.
+_KEY_HASHING_LEVEL = 4
+
 # How long the calls may lack a working member before any node is asked for the route.
 _RESOLVE_DELAY_SECONDS = 0.5
 
@@ -47,6 +50,7 @@ _FINAL_FAILURES = frozenset(
         proto.LIMIT_EXCEEDED,
         proto.INSTANCE_REPLACED,
         proto.INSTANCE_IN_USE,
+        proto.SETTINGS_CHANGED,
     )
 )
 
@@ -133,6 +137,23 @@ class Channel:
         elif response.HasField("address_change") and self._selector is not None:
             self._selector.update_address(response.address_change)
 
+    def uses_node(self, node: Node) -> bool:
+        return node is self._member
+
+    def leave_node(self, node: Node, now: float) -> None:
+        if self._selector is None or node not in self._selector.members:
+            return
+        member = self._select_member(now)
+        if member is not None and member is not node and not member.is_stopping:
+            self._retry_calls(
+                call for call in self._list_calls() if call.node is node and call.is_stream
+            )
+        self._schedule_send()
+
+    def maintain_standby(self, node: Node, now: float) -> None:
+        if self._selector is not None and node is self._member:
+            self._selector.maintain_standby(node, now)
+
     # Sending
 
     def _get_queue(self, call: Call) -> CallQueue:
@@ -174,6 +195,12 @@ class Channel:
         for queue in self._queues:
             while (call := queue.take_sendable(now)) is not None:
                 request = call.request
+                if (
+                    member.feature_level < _KEY_HASHING_LEVEL
+                    and request.write.command.join_shard_set.hashes_keys
+                ):
+                    self._refuse_key_hashing(call, member)
+                    continue
                 request.group_id = self.group_id
                 request.timeout_millis = (
                     0
@@ -184,6 +211,15 @@ class Channel:
                 call.attempt_id = member.send_request(
                     request, partial(self._on_response, queue, call, member)
                 )
+
+    def _refuse_key_hashing(self, call: Call, member: Node) -> None:
+        self._writes.record_attempt_end(call)
+        self._writes.restart_wait(clock.get_time())
+        message = (
+            f"key_hashing needs feature_level={_KEY_HASHING_LEVEL}, "
+            f"but node {member.address} has {member.feature_level}"
+        )
+        self._fail_calls([call], proto.UNSUPPORTED, message)
 
     def _select_member(self, now: float) -> Node | None:
         selector, current = self._selector, self._member

@@ -1,5 +1,6 @@
 """The choice of the member that gets a namespace's calls."""
 
+import math
 import random
 
 from viewstamp import _proto as proto
@@ -9,6 +10,9 @@ from viewstamp._core.nodes import Node, NodePool, compute_backoff
 _CONNECT_STAGGER_SECONDS = 0.05
 _DEMOTION_SECONDS = 2
 _REDIRECT_DEMOTION_SECONDS = 5
+
+# Keeps a standby connection open, and reveals its silent failure.
+_STANDBY_PING_SECONDS = 10
 
 
 class MemberSelector:
@@ -74,9 +78,7 @@ class MemberSelector:
     def select_member(self, now: float) -> Node | None:
         """Returns the most preferred usable member, and starts to connect to a better one."""
         may_connect = True
-        for node in sorted(
-            self.members, key=lambda node: max(now, self._demoted_until.get(node, 0))
-        ):
+        for node in sorted(self.members, key=lambda node: self._get_demotion_end(node, now)):
             if self.is_usable(node, now):
                 return node
             if may_connect:
@@ -86,6 +88,18 @@ class MemberSelector:
                     and now - node.connect_start_time < _CONNECT_STAGGER_SECONDS
                 )
         return None
+
+    def maintain_standby(self, current: Node, now: float) -> None:
+        """Keeps a connection to a second member, so that a failover needs no handshake."""
+        for node in self.members:
+            if node is not current and not node.is_stopping:
+                node.connect(now)
+                node.ping_if_silent(now, _STANDBY_PING_SECONDS)
+                if node.failure is None:
+                    return
+
+    def _get_demotion_end(self, node: Node, now: float) -> float:
+        return math.inf if node.is_stopping else max(now, self._demoted_until.get(node, 0))
 
     def _order_members(self) -> None:
         names = [name for name, address in self._addresses_by_name.items() if address]

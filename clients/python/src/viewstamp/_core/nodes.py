@@ -22,7 +22,12 @@ FEATURE_LEVEL = 4
 
 _HANDSHAKE_TIMEOUT_SECONDS = 10
 _IDLE_PING_SECONDS = 1
+# After the first the streams move to another member, and after the second the connection is closed.
+_STREAM_PING_TIMEOUT_SECONDS = 0.4
 _PING_TIMEOUT_SECONDS = 3
+_STOPPING_POLL_SECONDS = 0.01
+# The least time before a connection to a node that has stopped.
+_RESTART_DELAY_SECONDS = 1
 _UNUSED_TIMEOUT_SECONDS = 60
 _ADDRESS = re.compile(r"(?:([\w.-]+)|\[([\w:.%-]+)\]):([0-9]{1,5})", re.ASCII)
 
@@ -56,6 +61,15 @@ class NodeListener(Protocol):
 
     def on_notice(self, response: proto.Response) -> None:
         """A node has sent a response with id 0."""
+
+    def uses_node(self, node: "Node") -> bool:
+        """Returns True if the listener has chosen the node for its calls."""
+
+    def leave_node(self, node: "Node", now: float) -> None:
+        """Moves the calls and streams away from a stopping or silent node, if another is usable."""
+
+    def maintain_standby(self, node: "Node", now: float) -> None:
+        """Called twice a second for each node that works."""
 
 
 class NodePool:
@@ -110,6 +124,10 @@ class Node:
     def __init__(self, pool: NodePool, address: str) -> None:
         self.address = address
         self.is_ready = False
+        # The node has sent `node_stopping` on the current connection.
+        self.is_stopping = False
+        # That of the latest handshake.
+        self.feature_level = 0
         # Why the last connection ended; None while it works, and before the first has ended.
         self.failure: proto.Failure | None = None
         self.connect_start_time = 0.0
@@ -182,7 +200,7 @@ class Node:
 
     def close(self) -> None:
         connection, self._connection = self._connection, None
-        self.is_ready = False
+        self.is_ready = self.is_stopping = False
         self._handlers.clear()
         if self._task is not None:
             self._task.cancel()
@@ -209,7 +227,27 @@ class Node:
             self._on_connection_lost(connection, error)
         while self._connection is connection:
             await asyncio.sleep(_IDLE_PING_SECONDS / 2)
-            self._check_liveness(clock.get_time())
+            now = clock.get_time()
+            self._check_liveness(now)
+            for listener in list(self._pool.listeners) if self.is_ready else []:
+                if self.get_ping_age(now) > _STREAM_PING_TIMEOUT_SECONDS:
+                    listener.leave_node(self, now)
+                else:
+                    listener.maintain_standby(self, now)
+
+    def _leave_stopping_node(self, connection: Connection | None) -> None:
+        """Closes `connection` once nothing needs it, because the node waits for that."""
+        if connection is not self._connection:
+            return
+        now = clock.get_time()
+        for listener in list(self._pool.listeners):
+            listener.leave_node(self, now)
+        if self._handlers or any(listener.uses_node(self) for listener in self._pool.listeners):
+            loop = asyncio.get_running_loop()
+            loop.call_later(_STOPPING_POLL_SECONDS, self._leave_stopping_node, connection)
+        else:
+            self.close()
+            self._next_connect_time = now + _RESTART_DELAY_SECONDS
 
     def _on_open(self, connection: Connection, transport: asyncio.Transport) -> None:
         if connection is not self._connection:
@@ -255,6 +293,9 @@ class Node:
         handler = self._handlers.get(response.id)
         if handler is not None:
             handler(response)
+        elif response.HasField("node_stopping") and not self.is_stopping:
+            self.is_stopping = True
+            self._leave_stopping_node(self._connection)
         elif response.id == 0:
             for listener in list(self._pool.listeners):
                 listener.on_notice(response)
@@ -273,6 +314,7 @@ class Node:
         else:
             pool.cluster_id = pool.cluster_id or reply.cluster_id
             self.is_ready = True
+            self.feature_level = reply.feature_level
             self.failure = None
             self._notify_listeners()
 

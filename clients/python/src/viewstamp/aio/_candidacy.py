@@ -45,17 +45,18 @@ class Candidacy:
             self._leadership._lose(LossReason.RESIGNED)
             self._leadership._resign_requested.set()
 
+    def on_session_closing(self) -> None:
+        if not self.result.done():
+            self.result.set_exception(self._lease.create_ended_error())
+        elif self._leadership is not None:
+            self._leadership._lose(LossReason.RESIGNED)
+
     def on_grant(self, token: int) -> None:
         self._reported_token = max(self._reported_token, token)
         self._changed.set()
 
-    def _on_loss(self, reason: LossReason) -> None:
-        if self._lease.stop_reason is not None and not self.result.done():
-            self.result.set_exception(self._lease.create_ended_error())
-
     async def _run(self, predecessor_task: asyncio.Task[None] | None) -> None:
         lease = self._lease
-        lease.loss_listeners[self._on_loss] = None
         lease.recovery_listeners.add(self._changed.set)
         try:
             if predecessor_task is not None:
@@ -67,7 +68,6 @@ class Candidacy:
             if not self.result.done():
                 self.result.set_exception(error)
         finally:
-            del lease.loss_listeners[self._on_loss]
             lease.recovery_listeners.discard(self._changed.set)
             if self._leadership is not None:
                 self._leadership._released.set()

@@ -1,59 +1,18 @@
-"""The callbacks of one shard's grant, and what a client remembers across memberships."""
+"""The callbacks of one shard's grant."""
 
 import asyncio
 import threading
 from collections.abc import Awaitable
-from dataclasses import dataclass
 
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.nodes import logger
-from viewstamp.aio._executor import CallbackExecutor, LoopExecutor, run_callback
+from viewstamp.aio._executor import run_callback
 from viewstamp.aio._lease import Lease
-from viewstamp.aio._process import ProcessRecord
+from viewstamp.aio._preparations import Preparation
+from viewstamp.aio._registry import ShardRegistry, Worker
 from viewstamp.aio.leadership import Leadership
 from viewstamp.grants import LossReason
-from viewstamp.shards import ShardListener, ShardOptions
-
-
-@dataclass(frozen=True)
-class Worker:
-    """The application's side of one membership."""
-
-    name: bytes
-    listener: ShardListener
-    options: ShardOptions
-
-    def shares_state(self, other: "Worker") -> bool:
-        return self.listener is other.listener or self.name == other.name
-
-
-class ShardRegistry:
-    """The state that the memberships of all sessions of one client share."""
-
-    def __init__(self) -> None:
-        # The blocking client replaces it before the first join.
-        self.executor: CallbackExecutor = LoopExecutor()
-        # By instance id.
-        self.processes: dict[str, ProcessRecord] = {}
-        # By namespace and shard's election: the holders with unfinished work.
-        self._holders: dict[tuple[str, str], list[ShardHolder]] = {}
-
-    def start_holder(
-        self, lease: Lease, shard: int, ownership: Leadership, worker: Worker
-    ) -> "ShardHolder":
-        key = (lease.channel.namespace, ownership.fencing_token.election)
-        holders = self._holders.setdefault(key, [])
-        predecessors = [other.finished for other in holders if worker.shares_state(other.worker)]
-        holder = ShardHolder(lease, shard, ownership, worker, self.executor, predecessors)
-        holders.append(holder)
-        holder.finished.add_done_callback(lambda _: self._remove_holder(key, holder))
-        return holder
-
-    def _remove_holder(self, key: tuple[str, str], holder: "ShardHolder") -> None:
-        self._holders[key].remove(holder)
-        if not self._holders[key]:
-            del self._holders[key]
 
 
 class ShardHolder:
@@ -68,8 +27,8 @@ class ShardHolder:
         shard: int,
         ownership: Leadership,
         worker: Worker,
-        executor: CallbackExecutor,
-        predecessors: list[asyncio.Future[None]],
+        registry: ShardRegistry,
+        preparation: Preparation | None,
     ) -> None:
         self.shard = shard
         self.ownership = ownership
@@ -79,16 +38,16 @@ class ShardHolder:
         # None until the application reports one.
         self.load: float | None = None
         # Done when both callbacks have returned, or have been skipped.
-        self.finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.finished, predecessors = registry.add_sequence(lease, worker, shard)
         self._lease = lease
-        self._executor = executor
+        self._executor = registry.executor
         self._has_failed = False
         # Orders the start of a callback on a thread and the loop's decision to resign the shard.
         self._lock = threading.Lock()
         self._is_overdue = False
         # None while no callback runs.
         self._callback_start_time: float | None = None
-        self._acquisition = lease.start_task(self._acquire_shard(predecessors))
+        self._acquisition = lease.start_task(self._acquire_shard(predecessors, preparation))
 
     async def stop_work(self, reason: LossReason) -> proto.ShardResignReason:
         """Returns why to resign the shard, once the callbacks have returned or timed out."""
@@ -122,17 +81,35 @@ class ShardHolder:
             self._is_overdue = elapsed_seconds >= options.release_timeout
         return options.release_timeout - elapsed_seconds
 
-    async def _acquire_shard(self, predecessors: list[asyncio.Future[None]]) -> None:
-        if predecessors:
-            timeout = self.worker.options.release_timeout
-            _, pending = await asyncio.wait(predecessors, timeout=timeout)
-            self._has_failed = bool(pending)
+    async def _acquire_shard(
+        self, predecessors: list[asyncio.Future[None]], preparation: Preparation | None
+    ) -> None:
+        options = self.worker.options
+        if preparation is not None:
+            # A grant can precede the end of `on_prepare`, whose state `on_acquired` then gets.
+            predecessors = [future for future in predecessors if future is not preparation.finished]
+            await self._wait_for_callbacks([preparation.settled], options.preparation_timeout)
+        await self._wait_for_callbacks(predecessors, options.release_timeout)
         if not self._has_failed:
             name = f"on_acquired of {self.ownership.fencing_token}"
             self._has_failed = not await run_callback(self._executor, name, self._call_on_acquired)
             self._callback_start_time = None
+        if preparation is not None:
+            preparation.end(is_acquired=self.is_started)
         if self._has_failed:
             self.ownership._lose(LossReason.RESIGNED)
+
+    async def _wait_for_callbacks(
+        self, futures: list[asyncio.Future[None]], seconds: float
+    ) -> None:
+        """Sets `_has_failed` if one of `futures` is not done within `seconds`."""
+        if self._has_failed or all(future.done() for future in futures):
+            return
+        _, pending = await asyncio.wait(futures, timeout=seconds)
+        if pending:
+            self._has_failed = True
+            token = self.ownership.fencing_token
+            logger.warning("a callback that precedes %s still runs after %s s", token, seconds)
 
     async def _release_shard(self, reason: LossReason) -> None:
         await self._acquisition

@@ -57,7 +57,9 @@ class Lease:
         self.reference = proto.SessionRef(session_id=info.session_id, generation=info.generation)
         self.ttl = info.ttl_millis / 1000
         self.deadline = first_send_time + self.ttl * (1 - DRIFT_MARGIN_FRACTION)
-        # Set once the session is closing or has ended.
+        # True from the start of a close, which may keep shards until their successors are prepared.
+        self.is_closing = False
+        # Set once no grant may be valid: before `close_session`, or when the session has ended.
         self.stop_reason: LossReason | None = None
         self.ended = asyncio.Event()
         # Called with the reason when all present grants become invalid.
@@ -83,8 +85,11 @@ class Lease:
             return LossReason.DEADLINE_PASSED
         return self.stop_reason
 
+    def is_open(self) -> bool:
+        return self.stop_reason is None and not self.is_closing
+
     def check_open(self) -> None:
-        if self.stop_reason is not None:
+        if not self.is_open():
             raise self.create_ended_error()
         self.channel.pool.check_usable()
 

@@ -9,8 +9,8 @@ from viewstamp._core.agent import AgentRegistrar
 from viewstamp._core.arguments import check_name, check_seconds
 from viewstamp._core.channel import Channel
 from viewstamp._core.nodes import NodePool
-from viewstamp.aio._holders import ShardRegistry
 from viewstamp.aio._lease import is_in_shard_callback
+from viewstamp.aio._registry import ShardRegistry
 from viewstamp.aio.namespace import Namespace
 from viewstamp.aio.session import Session
 from viewstamp.errors import InvalidArgumentError

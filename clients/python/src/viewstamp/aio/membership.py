@@ -8,17 +8,21 @@ from typing import Self
 
 from viewstamp import _proto as proto
 from viewstamp.aio._executor import run_callback
-from viewstamp.aio._holders import ShardHolder, ShardRegistry, Worker
+from viewstamp.aio._holders import ShardHolder
 from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
 from viewstamp.aio._loads import check_load
+from viewstamp.aio._preparations import Preparation, PreparationTable
 from viewstamp.aio._process import ProcessRecord
+from viewstamp.aio._registry import ShardRegistry, Worker
 from viewstamp.aio.leadership import Leadership
-from viewstamp.errors import InvalidArgumentError, NotAppliedError, OutcomeUnknownError
+from viewstamp.errors import NotAppliedError, OutcomeUnknownError
 from viewstamp.grants import FencingToken, LossReason
 from viewstamp.shards import ShardListener, ShardOptions
 
 # Thousands of grants in one iteration of the event loop would delay the renewals.
 _GRANTS_PER_ITERATION = 64
+
+_DEFAULT_LEAVE_TIMEOUT_SECONDS = 20
 
 
 class ShardMembership:
@@ -34,11 +38,10 @@ class ShardMembership:
         timeout: float,
         predecessor: "ShardMembership | None",
     ) -> None:
-        if not isinstance(listener, ShardListener):
-            raise InvalidArgumentError(f"listener={listener!r} is not a ShardListener")
         self._lease = lease
         self._request = request
-        self._worker = Worker(request.value, listener, options)
+        self._worker = Worker(request.shard_set, request.value, listener, options, request.prepares)
+        self._preparations = PreparationTable(lease, registry, self._worker)
         self._registry = registry
         self._timeout = timeout
         self._predecessor = predecessor
@@ -47,6 +50,8 @@ class ShardMembership:
         self._stop_tasks: set[asyncio.Task[proto.ShardResignReason]] = set()
         # Grants that wait for the join's result, for a renewal or for their turn.
         self._undelivered: dict[int, proto.Grant] = {}
+        # By shard: the preparations that belong to those grants.
+        self._granted_preparations: dict[int, Preparation] = {}
         self._is_delivery_scheduled = False
         self._decline_timer: asyncio.TimerHandle | None = None
         # Each token is acted on once, so that a repeated report cannot revive a released shard.
@@ -62,6 +67,9 @@ class ShardMembership:
         self._join_error: NotAppliedError | None = None
         self._joined = asyncio.Event()
         self._leave_requested = asyncio.Event()
+        self._leave_timer: asyncio.TimerHandle | None = None
+        # Set once the worker is leaving and has no valid grant.
+        self._grants_ended = asyncio.Event()
         self._left = asyncio.Event()
         self._start_leaving_task: asyncio.Task[int] | None = None
         lease.loss_listeners[self._on_loss] = None
@@ -103,18 +111,19 @@ class ShardMembership:
     async def leave(self) -> None:
         """Releases all shards, each of which moves when its callback returns, and leaves the set.
 
-        The timeout starts after the callbacks. After OutcomeUnknownError the leave continues.
+        With a leave timeout, each shard is first served until its successor has prepared it.
+        The client's timeout starts after the callbacks, and the leave continues after it.
         """
         if self._lease.channel.pool.is_inherited():
             return
-        self._start_leave(LossReason.RESIGNED)
+        self._start_leave(LossReason.RESIGNED, waits_for_successors=not self._has_failed)
         if not is_in_shard_callback():
             await self._wait_until_stopped()
             if not await wait_for_event(self._left, self._timeout):
                 raise self._create_timeout_error("leave")
 
     async def leave_after_failure(self) -> None:
-        """As `leave`, and reports that the application has failed.
+        """As `leave` without a leave timeout, and reports that the application has failed.
 
         A set without other workers then stays listed with unowned shards, and a crash loop does
         not extend the rejoin timeout. A `with` block that an exception ends does this too.
@@ -143,6 +152,7 @@ class ShardMembership:
     async def _wait_until_stopped(self) -> None:
         if self._predecessor is not None:
             await self._predecessor._wait_until_stopped()
+        await self._grants_ended.wait()
         while self._stop_tasks:
             await asyncio.wait(self._stop_tasks)
 
@@ -171,7 +181,9 @@ class ShardMembership:
             self._member_id = 0
             command = proto.Command(leave_shard_set=self._create_leave_request())
             self._token_floor = await lease.release_grants(command)
-        self._leave_requested.set()
+        self._start_leave(LossReason.RESIGNED)
+        for shard in list(self._undelivered):
+            self._drop_grant(shard)
         self._left.set()
         del lease.loss_listeners[self._on_loss]
         lease.recovery_listeners.discard(self._schedule_delivery)
@@ -205,7 +217,7 @@ class ShardMembership:
             failed=self._has_failed,
         )
 
-    def _start_leave(self, reason: LossReason) -> None:
+    def _start_leave(self, reason: LossReason, *, waits_for_successors: bool = False) -> None:
         # A close of the session can overtake the leave, so a failure is always reported here too.
         is_announced = self._holders or (self._has_failed and self._member_id)
         if not self._leave_requested.is_set() and is_announced and not self._is_replaced:
@@ -213,8 +225,26 @@ class ShardMembership:
             command = proto.Command(start_leaving_shard_set=self._create_leave_request())
             self._start_leaving_task = self._lease.start_task(self._lease.release_grants(command))
         self._leave_requested.set()
-        for holder in list(self._holders.values()):
-            holder.ownership._lose(reason)
+        self._preparations.close()
+        timeout = self._get_leave_timeout() if waits_for_successors else 0
+        if not timeout:
+            for holder in list(self._holders.values()):
+                holder.ownership._lose(reason)
+        elif self._leave_timer is None:
+            loop = asyncio.get_running_loop()
+            self._leave_timer = loop.call_later(timeout, self._start_leave, reason)
+        self._check_grants_ended()
+
+    def _get_leave_timeout(self) -> float:
+        if self._worker.options.leave_timeout is not None:
+            return self._worker.options.leave_timeout
+        return _DEFAULT_LEAVE_TIMEOUT_SECONDS if self._worker.prepares else 0
+
+    def _check_grants_ended(self) -> None:
+        if self._leave_requested.is_set() and not self._holders:
+            self._grants_ended.set()
+            if self._leave_timer is not None:
+                self._leave_timer.cancel()
 
     def _on_loss(self, reason: LossReason) -> None:
         if self._lease.stop_reason is not None:
@@ -233,6 +263,9 @@ class ShardMembership:
     # Grants
 
     def _on_grant(self, shard: int, grant: proto.Grant) -> None:
+        if self._predecessor is not None:
+            # It may still wait for the release requests of its leave.
+            self._predecessor._on_grant(shard, grant)
         holder = self._holders.get(shard)
         if holder is not None and grant.token > holder.ownership.token:
             holder.ownership._lose(LossReason.DEADLINE_PASSED)
@@ -246,6 +279,11 @@ class ShardMembership:
         ):
             self._highest_tokens[shard] = grant.token
             self._undelivered[shard] = grant
+            # The grant's update ends the preparation, whose state must last until the delivery.
+            if shard not in self._granted_preparations and (
+                preparation := self._preparations.take_preparation(shard)
+            ):
+                self._granted_preparations[shard] = preparation
             self._schedule_delivery()
 
     def _schedule_delivery(self) -> None:
@@ -267,7 +305,7 @@ class ShardMembership:
             self._decline_timer = None
         for shard, grant in list(islice(self._undelivered.items(), _GRANTS_PER_ITERATION)):
             if grant.token <= self._token_floor:
-                del self._undelivered[shard]
+                self._drop_grant(shard)
             elif grant.release_requested or self._leave_requested.is_set():
                 self._decline_grant(shard, proto.SHARD_RESIGN_REASON_UNSPECIFIED)
             else:
@@ -281,15 +319,23 @@ class ShardMembership:
         for shard in list(self._undelivered):
             self._decline_grant(shard, proto.SHARD_RESIGN_REASON_ACQUIRE_FAILED)
 
+    def _drop_grant(self, shard: int) -> proto.Grant:
+        if preparation := self._granted_preparations.pop(shard, None):
+            preparation.end()
+        return self._undelivered.pop(shard)
+
     def _decline_grant(self, shard: int, reason: proto.ShardResignReason) -> None:
-        grant = self._undelivered.pop(shard)
+        grant = self._drop_grant(shard)
         self._lease.start_task(
             self._resign_shard(FencingToken(grant.election, grant.token), reason)
         )
 
     def _start_holder(self, shard: int, token: FencingToken) -> None:
         ownership = Leadership(self._lease, token, self._timeout)
-        holder = self._registry.start_holder(self._lease, shard, ownership, self._worker)
+        preparation = self._granted_preparations.pop(shard, None)
+        holder = ShardHolder(
+            self._lease, shard, ownership, self._worker, self._registry, preparation
+        )
         self._holders[shard] = holder
         ownership.on_lost(partial(self._on_ownership_lost, holder))
 
@@ -299,6 +345,7 @@ class ShardMembership:
         self._stop_tasks.add(stop_task)
         stop_task.add_done_callback(self._stop_tasks.discard)
         self._lease.start_task(self._release_grant(holder, stop_task))
+        self._check_grants_ended()
 
     async def _release_grant(
         self, holder: ShardHolder, stop_task: asyncio.Task[proto.ShardResignReason]

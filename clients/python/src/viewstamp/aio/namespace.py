@@ -14,8 +14,8 @@ from viewstamp._core.agent import SECRET_BYTES, AgentRegistrar
 from viewstamp._core.arguments import check_integer, check_name, check_seconds, encode_bytes
 from viewstamp._core.calls import UnaryCall
 from viewstamp._core.channel import Channel
-from viewstamp.aio._holders import ShardRegistry
 from viewstamp.aio._lease import Lease
+from viewstamp.aio._registry import ShardRegistry
 from viewstamp.aio.owners import ShardSetObservation
 from viewstamp.aio.session import Session
 from viewstamp.aio.streams import LeaderObservation, Watch

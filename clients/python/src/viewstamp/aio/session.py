@@ -9,13 +9,13 @@ from viewstamp._core.arguments import check_integer, check_name, check_seconds, 
 from viewstamp._core.calls import StreamCall
 from viewstamp._core.nodes import logger
 from viewstamp.aio._candidacy import Candidacy
-from viewstamp.aio._holders import ShardRegistry
 from viewstamp.aio._lease import Lease, is_in_shard_callback
+from viewstamp.aio._registry import ShardRegistry
 from viewstamp.aio.leadership import Leadership
 from viewstamp.aio.membership import ShardMembership
-from viewstamp.errors import SessionEndedError, ViewstampError, create_error
+from viewstamp.errors import InvalidArgumentError, SessionEndedError, ViewstampError, create_error
 from viewstamp.grants import LossReason
-from viewstamp.shards import MAX_SHARD_COUNT, ShardListener, ShardOptions
+from viewstamp.shards import MAX_SHARD_COUNT, ShardListener, ShardOptions, overrides_on_prepare
 
 DEFAULT_SHARD_OPTIONS = ShardOptions()
 
@@ -47,7 +47,7 @@ class Session:
 
     def is_open(self) -> bool:
         """Returns False once the session is closing or known to have ended."""
-        return self._lease.stop_reason is None and not self._lease.channel.pool.is_inherited()
+        return self._lease.is_open() and not self._lease.channel.pool.is_inherited()
 
     async def wait_until_ended(self) -> None:
         if not self._lease.channel.pool.is_inherited():
@@ -96,6 +96,8 @@ class Session:
         options: ShardOptions = DEFAULT_SHARD_OPTIONS,
     ) -> ShardMembership:
         """Joins the set, and creates it if it does not exist. Callbacks may precede the return."""
+        if not isinstance(listener, ShardListener):
+            raise InvalidArgumentError(f"listener={listener!r} is not a ShardListener")
         request = proto.JoinShardSetRequest(
             shard_set=check_name("shard_set", shard_set),
             shard_count=check_integer("shard_count", shard_count, 1, MAX_SHARD_COUNT),
@@ -108,6 +110,10 @@ class Session:
             hashes_keys=options.key_hashing,
             accepts_resize=options.resize_accepted,
             release_timeout_millis=max(1, round(options.release_timeout * 1000)),
+            prepares=overrides_on_prepare(listener),
+            preparation_timeout_millis=max(1, round(options.preparation_timeout * 1000)),
+            zone=options.zone,
+            version=options.version,
         )
         self._open_grant_stream()
         predecessor = self._memberships.get(shard_set)
@@ -124,7 +130,7 @@ class Session:
         return membership
 
     async def close(self) -> None:
-        """Ends all grants, waits for the release callbacks, and lets the successors start at once.
+        """Resigns all elections, leaves all shard sets, and lets the successors start at once.
 
         If the cluster does not confirm the close, that is logged and the session expires.
         """
@@ -142,7 +148,11 @@ class Session:
     def _start_close(self) -> asyncio.Task[None]:
         if self._close_task is None:
             self._close_task = self._lease.start_task(self._run_close())
-            self._lease.stop_leading(LossReason.RESIGNED)
+            self._lease.is_closing = True
+            for candidacy in list(self._candidacies.values()):
+                candidacy.on_session_closing()
+            for membership in list(self._memberships.values()):
+                membership._start_leave(LossReason.RESIGNED, waits_for_successors=True)
         return self._close_task
 
     async def _run_close(self) -> None:
@@ -150,6 +160,7 @@ class Session:
         try:
             for membership in list(self._memberships.values()):
                 await membership._wait_until_stopped()
+            lease.stop_leading(LossReason.RESIGNED)
             command = proto.Command(close_session=lease.reference)
             request = proto.Request(write=proto.Write(command=command))
             await lease.send_request(request, clock.get_time() + self._timeout)
@@ -196,3 +207,5 @@ class Session:
                 self._memberships[shard_set]._on_grant(int(shard), grant)
             elif grant.kind == proto.Grant.ELECTION and grant.election in self._candidacies:
                 self._candidacies[grant.election].on_grant(grant.token)
+        for membership in self._memberships.values():
+            membership._preparations.apply_update(response.watch_grants)

@@ -61,7 +61,7 @@ class Session:
         listener: ShardListener,
         options: ShardOptions = DEFAULT_SHARD_OPTIONS,
     ) -> ShardMembership:
-        names = ("on_acquired", "on_released", "on_replaced")
+        names = ("on_acquired", "on_released", "on_prepare", "on_discard", "on_replaced")
         if any(inspect.iscoroutinefunction(getattr(listener, name, None)) for name in names):
             raise InvalidArgumentError(f"listener={listener!r} has coroutines; use viewstamp.aio")
         membership = self._runner.run(
