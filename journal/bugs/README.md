@@ -303,6 +303,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 - [Files were not read as people type them](configuration-as-typed.md)
 - [A drained worker stayed a standby](drained-worker-stays-standby.md)
+- [A Go worker could start OnAcquired after its leave had returned](go-acquires-after-leave.md)
 - [One-way and partial link faults cost live workers their grants](link-faults-cost-grants.md)
 - [A start at the path before a move marked the moved directory as old](old-copy-at-another-path.md)
 - [A slow reader of a JSON response is closed as stalled](slow-json-reader-counts-as-stalled.md)
