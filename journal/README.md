@@ -19,6 +19,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [A planner whose decisions are logged](decisions/shard-planner.md)
 - [Warm handoffs and standbys](decisions/warm-handoffs.md)
 - Experiment: [Shard ownership in 0.3.0 and in Apache Helix](experiments/ownership-baseline.md)
+- Experiment: [An independent test of handoffs, standbys, loads and deadlines](experiments/shard-sets-under-faults.md)
 
 ## Supervised commands
 
