@@ -50,6 +50,10 @@ public interface ReplicaController {
     /** The ids of the replicas that no longer exist, and then current reports. */
     record Changes(List<Long> removedGroupIds, List<LocalReplica> replicas) {}
 
-    /** Passes the replicas that may have changed since an earlier call to {@code callback}, later. Some may follow in a later call. */
-    void collectChanges(Consumer<Changes> callback);
+    /**
+     * Later passes the replicas that may have changed since an earlier call to {@code onChanges}, in parts, and then runs
+     * {@code onDone}. Some may follow in a later call. The reports of one group arrive in the order of their creation,
+     * whether here or through {@link Manager#onReplicaChanged}.
+     */
+    void collectChanges(Consumer<Changes> onChanges, Runnable onDone);
 }

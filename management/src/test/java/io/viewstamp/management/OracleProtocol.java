@@ -150,7 +150,7 @@ final class OracleProtocol {
             }
 
             @Override
-            public void collectChanges(Consumer<Changes> callback) {
+            public void collectChanges(Consumer<Changes> onChanges, Runnable onDone) {
                 List<Long> removedGroupIds = node.collectedReports.keySet().stream()
                         .filter(groupId -> !node.replicas.containsKey(groupId))
                         .toList();
@@ -159,7 +159,8 @@ final class OracleProtocol {
                         .map(OracleProtocol.this::addRequestCount)
                         .filter(report -> !report.equals(node.collectedReports.put(report.groupId(), report)))
                         .toList();
-                node.schedule(100_000, () -> callback.accept(new Changes(removedGroupIds, reports)));
+                node.schedule(0, () -> onChanges.accept(new Changes(removedGroupIds, reports)));
+                node.schedule(100_000, onDone);
             }
         };
     }

@@ -40,9 +40,6 @@ final class ReplicaSupervisor {
     /** The groups whose replica is loading or recovering, or has yet to start. */
     private final Set<Long> loadingGroupIds = new HashSet<>();
 
-    /** The groups that reported a change during the current collection, whose collected reports may be older. */
-    private final Set<Long> changedGroupIds = new TreeSet<>();
-
     ReplicaSupervisor(
             String ownName, ManagerHost host, ReplicaController controller, GroupDirectory directory, Intents intents) {
         this.intents = intents;
@@ -55,7 +52,6 @@ final class ReplicaSupervisor {
 
     void putReport(LocalReplica replica) {
         replaceReport(replica.groupId(), replica);
-        changedGroupIds.add(replica.groupId());
     }
 
     private void replaceReport(long groupId, @Nullable LocalReplica replica) {
@@ -82,18 +78,7 @@ final class ReplicaSupervisor {
 
     /** Collects the changed reports, reconciles their groups and runs {@code onDone}. One collection runs at a time. */
     void refreshReports(Runnable onDone) {
-        changedGroupIds.clear();
-        controller.collectChanges(changes -> {
-            for (long groupId : changes.removedGroupIds()) {
-                if (!changedGroupIds.contains(groupId)) {
-                    replaceReport(groupId, null);
-                }
-            }
-            for (LocalReplica report : changes.replicas()) {
-                if (!changedGroupIds.contains(report.groupId())) {
-                    replaceReport(report.groupId(), report);
-                }
-            }
+        controller.collectChanges(this::applyChanges, () -> {
             List<Long> groupIds = List.copyOf(pendingGroupIds);
             pendingGroupIds.clear();
             for (long groupId : groupIds) {
@@ -103,6 +88,11 @@ final class ReplicaSupervisor {
             requestedGroupIds.clear();
             onDone.run();
         });
+    }
+
+    private void applyChanges(ReplicaController.Changes changes) {
+        changes.removedGroupIds().forEach(groupId -> replaceReport(groupId, null));
+        changes.replicas().forEach(this::putReport);
     }
 
     private void measureRate(long groupId) {

@@ -20,8 +20,11 @@ public interface LocalReports {
     /** Collects those of {@code groupIds} only. */
     void collectReports(Set<Long> groupIds, Consumer<List<HostedReplica>> callback);
 
-    /** Collects a limited number of the reports that may have changed since an earlier call. Only the manager may call it. */
-    void collectChanges(Consumer<List<ReplicaChange>> callback);
+    /**
+     * Collects a limited number of the reports that may have changed since an earlier call. Only the manager may call it.
+     * Those of each loop go to {@code onChanges} on arrival, and so stay in order with {@link ControlPlane#onReplicaChanged}.
+     */
+    void collectChanges(Consumer<List<ReplicaChange>> onChanges, Runnable onDone);
 
     /** Collects the replicas that {@link LocalGroups#setGroupAside} has kept. */
     void collectSetAsideReplicas(Consumer<List<SetAsideReplica>> callback);

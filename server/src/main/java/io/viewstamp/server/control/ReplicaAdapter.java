@@ -140,8 +140,12 @@ final class ReplicaAdapter implements ReplicaController {
     }
 
     @Override
-    public void collectChanges(Consumer<Changes> callback) {
-        dataPlane.collectChanges(changes -> callback.accept(new Changes(
+    public void collectChanges(Consumer<Changes> onChanges, Runnable onDone) {
+        dataPlane.collectChanges(changes -> onChanges.accept(toChanges(changes)), onDone);
+    }
+
+    private static Changes toChanges(List<ReplicaChange> changes) {
+        return new Changes(
                 changes.stream()
                         .filter(change -> change.replica() == null)
                         .map(ReplicaChange::groupId)
@@ -150,6 +154,6 @@ final class ReplicaAdapter implements ReplicaController {
                         .map(ReplicaChange::replica)
                         .filter(Objects::nonNull)
                         .map(ReplicaAdapter::toLocalReplica)
-                        .toList())));
+                        .toList());
     }
 }

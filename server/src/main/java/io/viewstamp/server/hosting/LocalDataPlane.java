@@ -371,8 +371,8 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void collectChanges(Consumer<List<ReplicaChange>> callback) {
-        collectFromLoops(ReplicaLoop::describeChangedReplicas, ReplicaChange::groupId, callback);
+    public void collectChanges(Consumer<List<ReplicaChange>> onChanges, Runnable onDone) {
+        queryLoops(ReplicaLoop::describeChangedReplicas, onChanges, onDone);
     }
 
     @Override
@@ -384,15 +384,22 @@ public final class LocalDataPlane implements DataPlane {
     private <T> void collectFromLoops(
             Function<ReplicaLoop, List<T>> describer, ToLongFunction<T> groupIdGetter, Consumer<List<T>> callback) {
         List<T> items = new ArrayList<>();
+        queryLoops(describer, items::addAll, () -> {
+            items.sort(Comparator.comparingLong(groupIdGetter));
+            callback.accept(items);
+        });
+    }
+
+    /** Runs {@code query} on each replica loop. Both callbacks run on the control loop, {@code onDone} after the last result. */
+    private <T> void queryLoops(Function<ReplicaLoop, T> query, Consumer<T> onResult, Runnable onDone) {
         AtomicInteger remainingCount = new AtomicInteger(replicaLoops.size());
         for (ReplicaLoop replicaLoop : replicaLoops) {
             controlLoop.post(replicaLoop.getLoop(), () -> {
-                List<T> described = describer.apply(replicaLoop);
+                T result = query.apply(replicaLoop);
                 replicaLoop.getLoop().post(controlLoop, () -> {
-                    items.addAll(described);
+                    onResult.accept(result);
                     if (remainingCount.decrementAndGet() == 0) {
-                        items.sort(Comparator.comparingLong(groupIdGetter));
-                        callback.accept(items);
+                        onDone.run();
                     }
                 });
             });
