@@ -30,7 +30,23 @@ class ReplicaSupervisorTest {
             new ReplicaSupervisor("n1", null, controller, new GroupDirectory("n1", null), null);
 
     private static LocalReplica createReport(boolean isLoading) {
-        return new LocalReplica(1, 0, List.of("n1", "n2", "n3"), List.of(), ByteString.EMPTY, LocalReplica.Phase.NORMAL, 0, "n2", false, List.of(), List.of(), 0, 0, isLoading, 0, 1);
+        return new LocalReplica(
+                1,
+                0,
+                List.of("n1", "n2", "n3"),
+                List.of(),
+                ByteString.EMPTY,
+                LocalReplica.Phase.NORMAL,
+                0,
+                "n2",
+                false,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                isLoading,
+                0,
+                1);
     }
 
     @Test
