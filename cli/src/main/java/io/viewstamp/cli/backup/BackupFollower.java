@@ -6,7 +6,9 @@ import io.viewstamp.client.UnavailableException;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.Route;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs a {@link NamespaceFollower} for one namespace or for all, until one of them fails or the thread is interrupted. */
 public final class BackupFollower implements AutoCloseable {
     private static final long LIST_INTERVAL_MILLIS = 500;
+    private static final String LAST_LIST_FILE_NAME = "last-list-time";
 
     private final FollowerContext context;
     private final FileChannel lockChannel;
@@ -55,14 +58,18 @@ public final class BackupFollower implements AutoCloseable {
     public void followAllNamespaces() throws IOException, InterruptedException {
         checkClusterId();
         // A namespace may have been deleted since the last run.
-        HistoryDirectory.listHistories(context.directory()).keySet().forEach(namespace -> startFollower(namespace, 0));
-        long lastListMillis = 0;
+        for (String namespace :
+                HistoryDirectory.listHistories(context.directory()).keySet()) {
+            startFollower(namespace, 0);
+        }
+        long lastListMillis = readLastListTime();
         String lastProblem = "";
         while (true) {
             long startMillis = context.clock().millis();
             String problem = startNewFollowers(lastListMillis);
             if (problem.isEmpty()) {
                 lastListMillis = startMillis;
+                writeLastListTime(startMillis);
             } else if (lastProblem.isEmpty()) {
                 context.diagnostics().accept("new namespaces may be omitted until they can be listed: " + problem);
             }
@@ -74,22 +81,44 @@ public final class BackupFollower implements AutoCloseable {
         }
     }
 
+    /** Returns the time of the last complete list, or 0. A namespace without a history did not exist then. */
+    private long readLastListTime() throws IOException {
+        Path file = context.directory().resolve(LAST_LIST_FILE_NAME);
+        return Files.exists(file) && Files.size(file) == Long.BYTES
+                ? ByteBuffer.wrap(Files.readAllBytes(file)).getLong()
+                : 0;
+    }
+
+    /** Overwrites the file without a sync, because an earlier time only makes a restore refuse more times. */
+    private void writeLastListTime(long timeMillis) throws IOException {
+        Files.write(
+                context.directory().resolve(LAST_LIST_FILE_NAME),
+                ByteBuffer.allocate(Long.BYTES).putLong(timeMillis).array(),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+    }
+
     /** Returns why the list of namespaces may be incomplete, or an empty string. */
-    private String startNewFollowers(long absentMillis) {
+    private String startNewFollowers(long absentMillis) throws IOException {
         try {
             NamespaceList list = context.client()
                     .getAdmin()
                     .call(AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
                     .getNamespaces();
-            list.getNamespacesList().forEach(route -> startFollower(route.getNamespace(), absentMillis));
+            for (Route route : list.getNamespacesList()) {
+                startFollower(route.getNamespace(), absentMillis);
+            }
             return list.getIncompleteReason();
         } catch (UnavailableException e) {
             return String.valueOf(e.getMessage());
         }
     }
 
-    private void startFollower(String namespace, long absentMillis) {
+    private void startFollower(String namespace, long absentMillis) throws IOException {
         if (!threadsByNamespace.containsKey(namespace)) {
+            // The history must exist before the time of the list is stored.
+            BackupFiles.createPrivateDirectory(HistoryDirectory.forNamespace(context.directory(), namespace)
+                    .path());
             Thread thread = Thread.ofVirtual()
                     .name("follower-" + namespace)
                     .unstarted(() -> runFollower(namespace, absentMillis));

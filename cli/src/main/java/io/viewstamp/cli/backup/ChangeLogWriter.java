@@ -36,7 +36,7 @@ final class ChangeLogWriter {
 
     /** Creates a log that has the changes after {@code first}. The file appears complete or not at all. */
     static ChangeLogWriter createLog(
-            Path file, long groupId, long absentBeforeMillis, Mark first, NamespaceSettings settings, long ttlMillis)
+            Path file, long groupId, Absence absence, Mark first, NamespaceSettings settings, long ttlMillis)
             throws IOException {
         ByteArrayOutputStream records = new ByteArrayOutputStream();
         long fileBytes = ChangeLog.writeRecord(
@@ -47,7 +47,7 @@ final class ChangeLogWriter {
                 settings.toByteArray());
         fileBytes = ChangeLog.writeRecord(
                 new DataOutputStream(records), first.revision(), fileBytes, RecordType.MARK, encodeMark(first));
-        LogHeader header = new LogHeader(groupId, absentBeforeMillis, first, first, fileBytes, ttlMillis, 0, false);
+        LogHeader header = new LogHeader(groupId, absence, first, first, fileBytes, ttlMillis, 0, false);
         return BackupFiles.replaceFile(file, output -> {
             output.write(header.encode().array());
             records.writeTo(output);

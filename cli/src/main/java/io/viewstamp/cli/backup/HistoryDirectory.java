@@ -2,6 +2,7 @@ package io.viewstamp.cli.backup;
 
 import io.viewstamp.cli.command.CommandException;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,15 @@ public record HistoryDirectory(Path path) {
                     files.put(Long.parseLong(file.getFileName().toString().substring(0, REVISION_DIGIT_COUNT)), file));
         }
         return files;
+    }
+
+    /** An empty history makes a restore of all namespaces fail, which is right only while its namespace exists. */
+    void deleteIfEmpty() throws IOException {
+        try {
+            Files.delete(path);
+        } catch (DirectoryNotEmptyException _) {
+            // The history of a deleted namespace stays.
+        }
     }
 
     /** Deletes the files that a killed follower has left incomplete. */

@@ -121,8 +121,7 @@ public final class HistoryReader {
     }
 
     private static boolean isAbsentBefore(ChangeLog log, long timeMillis) {
-        return log.header().absentBeforeMillis() != 0
-                && timeMillis - log.header().absentBeforeMillis() <= Mark.MAX_AGE_MILLIS;
+        return log.header().absence().covers(timeMillis);
     }
 
     /** Writes the backup {@code file} with the state of {@code point}. The changes since the last full backup are kept in memory. */

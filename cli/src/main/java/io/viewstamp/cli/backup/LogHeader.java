@@ -14,7 +14,6 @@ import java.util.zip.CRC32C;
  * one. Bytes beyond {@code committedBytes} are no part of the log, and a log with fewer is damaged.
  *
  * @param first the log has the changes after this mark's revision
- * @param absentBeforeMillis when the namespace was last seen not to exist, if that directly precedes this log; otherwise 0
  * @param last the log has all changes up to this mark's revision
  * @param deletedMillis when the namespace was first seen not to exist after {@code last}, or 0
  * @param longestTtlMillis the longest TTL of a session at {@code last}
@@ -22,33 +21,26 @@ import java.util.zip.CRC32C;
  */
 record LogHeader(
         long groupId,
-        long absentBeforeMillis,
+        Absence absence,
         Mark first,
         Mark last,
         long committedBytes,
         long longestTtlMillis,
         long deletedMillis,
         boolean hasSuccessor) {
-    static final int BYTES = 57 + 2 * Mark.BYTES;
+    static final int BYTES = 65 + 2 * Mark.BYTES;
 
     private static final long MAGIC =
             ByteBuffer.wrap("VSCHANGE".getBytes(StandardCharsets.US_ASCII)).getLong();
     private static final int VERSION = 1;
 
     LogHeader withCommit(Mark mark, long fileBytes, long ttlMillis) {
-        return new LogHeader(groupId, absentBeforeMillis, first, mark, fileBytes, ttlMillis, 0, false);
+        return new LogHeader(groupId, absence, first, mark, fileBytes, ttlMillis, 0, false);
     }
 
     LogHeader withEnd(long newDeletedMillis, boolean newHasSuccessor) {
         return new LogHeader(
-                groupId,
-                absentBeforeMillis,
-                first,
-                last,
-                committedBytes,
-                longestTtlMillis,
-                newDeletedMillis,
-                newHasSuccessor);
+                groupId, absence, first, last, committedBytes, longestTtlMillis, newDeletedMillis, newHasSuccessor);
     }
 
     ByteBuffer encode() {
@@ -56,7 +48,8 @@ record LogHeader(
                 .putLong(MAGIC)
                 .putInt(VERSION)
                 .putLong(groupId)
-                .putLong(absentBeforeMillis);
+                .putLong(absence.firstSeenMillis())
+                .putLong(absence.lastSeenMillis());
         first.writeTo(buffer);
         last.writeTo(buffer);
         buffer.putLong(committedBytes)
@@ -81,7 +74,7 @@ record LogHeader(
                 "has a checksum mismatch in its header");
         return new LogHeader(
                 buffer.getLong(),
-                buffer.getLong(),
+                new Absence(buffer.getLong(), buffer.getLong()),
                 Mark.readFrom(buffer),
                 Mark.readFrom(buffer),
                 buffer.getLong(),

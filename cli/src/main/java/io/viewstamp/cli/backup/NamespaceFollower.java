@@ -73,6 +73,7 @@ final class NamespaceFollower {
                 if (++notFoundCount > 1) {
                     recordAbsence(startMillis);
                     if (returnsIfAbsent) {
+                        directory.deleteIfEmpty();
                         return;
                     }
                 }
@@ -175,11 +176,22 @@ final class NamespaceFollower {
     private void startLog(long groupId, Mark first, long ttlMillis) throws IOException {
         ChangeLogWriter previous = log;
         log = ChangeLogWriter.createLog(
-                directory.getLogPath(first.revision()), groupId, absentMillis, first, settings, ttlMillis);
+                directory.getLogPath(first.revision()), groupId, findAbsence(), first, settings, ttlMillis);
         absentMillis = 0;
         if (previous != null && previous.getHeader().first().revision() != first.revision()) {
             previous.recordSuccessor();
         }
+    }
+
+    /** The next log stores both ends of the interval, because the log with the deletion can expire or be lost. */
+    private Absence findAbsence() throws IOException {
+        if (absentMillis == 0) {
+            return Absence.NONE;
+        }
+        if (log != null && log.getHeader().deletedMillis() != 0) {
+            return new Absence(log.getHeader().deletedMillis(), absentMillis);
+        }
+        return new Absence(directory.listLogFiles().isEmpty() ? 0 : absentMillis, absentMillis);
     }
 
     /** Returns false if the name has another group. */

@@ -67,15 +67,23 @@ public final class Parsers {
         return path;
     }
 
-    /** Accepts RFC 3339, also with a space for the T, and without the seconds or the offset. */
+    /** Accepts RFC 3339, also with a space for the T, without the seconds or the offset, and with an offset such as " +0100" or " UTC". */
     static Instant parseTime(String text) {
         try {
             TemporalAccessor time = DateTimeFormatter.ISO_DATE_TIME.parseBest(
-                    text.strip().replace(' ', 'T'), ZonedDateTime::from, LocalDateTime::from);
+                    normalizeTime(text), ZonedDateTime::from, LocalDateTime::from);
             return Instant.from(time instanceof LocalDateTime local ? local.atZone(ZoneId.systemDefault()) : time);
         } catch (DateTimeParseException _) {
             throw new TypeConversionException("'" + text + "' is not a time such as 2027-01-07T12:00:00Z");
         }
+    }
+
+    private static String normalizeTime(String text) {
+        return text.strip()
+                .replaceFirst(" ", "T")
+                .replace(',', '.')
+                .replaceFirst(" ?UTC$", "Z")
+                .replaceFirst(" ?([+-][0-9]{2}):?([0-9]{2})$", "$1:$2");
     }
 
     private static FencingToken parseFence(String text) {

@@ -183,7 +183,7 @@ class HistoryReaderTest {
         log = ChangeLogWriter.createLog(
                 directory.getLogPath(revision),
                 GROUP_ID,
-                absentMillis,
+                new Absence(0, absentMillis),
                 createMark(revision, revision),
                 createSettings(revision),
                 0);

@@ -155,6 +155,49 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void expiredNamespaceDoesNotCountAsAbsent() {
+        cli.run("namespace create orders").getText();
+        startFollower("--all", "--retention", "1s");
+        Instant time = waitForState("orders", _ -> true).time();
+        cli.run("namespace delete --yes orders").getText();
+        RestorePoint last = waitForState("orders", RestorePoint::isDeleted);
+        cli.run("namespace create orders").getText();
+        Path history = directory.resolve("orders.history");
+        Path log = history.resolve("%019d.changes".formatted(last.logRevision()));
+        Polling.waitUntil("the expiry of " + log, CommandRunner.TIMEOUT, () -> !Files.exists(log));
+
+        cli.run("restore -n copy --at-time " + time + " " + history).assertFailure(2, "begins at");
+    }
+
+    @Test
+    void creationWhileTheFollowerIsStoppedLeavesEarlierTimesRestorable() {
+        Process follower = startFollower("--all");
+        Instant time = waitForState("default", _ -> true).time();
+        // The history of a new namespace shows that the follower has listed the namespaces since that time.
+        for (String name : List.of("first", "second")) {
+            cli.run("namespace create " + name).getText();
+            waitForRevision(getNamespace(name));
+        }
+        follower.destroyForcibly().onExit().join();
+        cli.run("namespace create late").getText();
+        startFollower("--all");
+        waitForRevision(getNamespace("late"));
+
+        cli.run("restore -n copy --at-time " + time + " " + directory.resolve("late.history"))
+                .assertFailure(2, "did not exist at that time");
+    }
+
+    @Test
+    void deletionBeforeTheFirstFullBackupLeavesNoHistory() throws IOException {
+        Path history = Files.createDirectories(directory.resolve("deleted.history"));
+        startFollower("--all");
+        waitForRevision(getNamespace("default"));
+        Polling.waitUntil("the deletion of " + history, CommandRunner.TIMEOUT, () -> !Files.exists(history));
+
+        cli.run("restore --all --skip-existing " + directory).getText();
+    }
+
+    @Test
     void deletesExpiredFiles() {
         Namespace source = getNamespace("default");
         long firstRevision = source.put("key", "first");
