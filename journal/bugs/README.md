@@ -302,6 +302,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Speed
 
 - [Files were not read as people type them](configuration-as-typed.md)
+- [A continuous backup misjudged when a namespace did not exist](continuous-backup-misjudges-absence.md)
 - [The manager could discard the last report of a sleeping group](discarded-report-of-a-sleeping-group.md)
 - [A drained worker stayed a standby](drained-worker-stays-standby.md)
 - [A Go worker could start OnAcquired after its leave had returned](go-acquires-after-leave.md)
