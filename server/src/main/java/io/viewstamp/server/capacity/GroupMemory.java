@@ -44,6 +44,7 @@ public final class GroupMemory {
     private long peakSinceSnapshotBytes;
 
     private long obsoleteBytes;
+    private long measuredServiceBytes;
     private boolean lacksDiskSpace;
 
     public GroupMemory(long groupId, MemoryLedger ledger, CapacityHost host) {
@@ -112,6 +113,7 @@ public final class GroupMemory {
         peakBytes = Math.max(peakBytes, footprintBytes);
         peakSinceSnapshotBytes = Math.max(peakSinceSnapshotBytes, footprintBytes);
         obsoleteBytes = service == null ? 0 : peakBytes - footprintBytes;
+        measuredServiceBytes = sumServiceBytes();
         reportedLogBytes = host.getLogBytes();
         long heldBytes = Math.max(stateBytes, Math.max(allocatedBytes, reservedBytes));
         ReplicaUsage measured = new ReplicaUsage(
@@ -129,7 +131,13 @@ public final class GroupMemory {
 
     /** Returns true if {@link #updateAccount} changes nothing until the replica's next event. */
     public boolean isIdle() {
-        return reservedBytes == 0 && usage.transientBytes() == 0;
+        // A tick updates the account before the service executes its deferred entries.
+        return reservedBytes == 0 && usage.transientBytes() == 0 && sumServiceBytes() == measuredServiceBytes;
+    }
+
+    private long sumServiceBytes() {
+        GroupService service = host.findService();
+        return service == null ? 0 : service.getStateBytes() + service.getHistoryBytes() + service.getAllocatedBytes();
     }
 
     /** Answers the demand of a primary, which may be this replica. */
