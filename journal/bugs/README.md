@@ -308,6 +308,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A Go worker could start OnAcquired after its leave had returned](go-acquires-after-leave.md)
 - [One-way and partial link faults cost live workers their grants](link-faults-cost-grants.md)
 - [A start at the path before a move marked the moved directory as old](old-copy-at-another-path.md)
+- [A sleeping group kept a stale memory account](sleeping-group-keeps-stale-account.md)
 - [A slow reader of a JSON response is closed as stalled](slow-json-reader-counts-as-stalled.md)
 - [`shards join` could not end a chain of forks on a busy host](supervisor-scans-all-processes.md)
 
