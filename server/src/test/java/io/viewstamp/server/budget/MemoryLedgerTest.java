@@ -161,6 +161,15 @@ class MemoryLedgerTest {
         assertThat(ledger.getExcessGroupIds()).containsExactly(2L, 3L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 5120", "10, 1024"})
+    void fewGroupsKeepMoreOldHistory(int groupCount, long expectedKibibytes) {
+        LongStream.rangeClosed(2, groupCount).forEach(ledger::openAccount);
+        ledger.update(0);
+
+        assertThat(ledger.getHistoryLimits().oldBytes()).isEqualTo(expectedKibibytes * 1024);
+    }
+
     @Test
     void transferLosesItsLogOnlyAfterTheWindowHasBeenNarrowForAWhile() {
         ledger.update(SECOND);

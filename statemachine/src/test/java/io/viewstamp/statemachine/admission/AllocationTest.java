@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.TestCaller;
@@ -140,6 +141,26 @@ class AllocationTest {
                 registerClient(), delete("key", ""), resign("election", sessionId, 0), closeSession(sessionId))) {
             group.execute(command);
         }
+    }
+
+    @Test
+    void restrictedWindowAdmitsTheAcquisitionOfALockWithManyWaiters() {
+        long sessionId = group.openSession(10_000);
+        for (int index = 0; index < 300; index++) {
+            group.execute(Requests.putEphemeral("lock/" + index, "", sessionId));
+        }
+        group.minWritePriority = WritePriority.COORDINATION;
+        Command.Builder acquisition = executeAll(Requests.putEphemeral("lock/new", "", sessionId));
+        acquisition
+                .getTxnBuilder()
+                .addSuccessBuilder()
+                .setRange(Requests.selectRange("lock/", "lock0")
+                        .setSortTarget(RangeRequest.SortTarget.CREATE_REVISION)
+                        .setLimit(1));
+
+        assertThat(group.getFailureCode(put("key", ""))).isEqualTo(FailureCode.OVERLOADED);
+        assertThat(group.execute(acquisition).getTxn().getResults(1).getRange().getKeyValuesCount())
+                .isOne();
     }
 
     @Test

@@ -49,7 +49,7 @@ class SetAsideReplicaTest {
                     .count());
         }
         // The count drops at each checkpoint, whose time is random.
-        assertThat(segmentCounts.subList(55, 80)).anyMatch(count -> count < 15);
+        assertThat(segmentCounts.subList(55, 80)).anyMatch(count -> count < 15).allMatch(count -> count <= 20);
         cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
         cluster.getNode("n4").reboot();
         cluster.runForMillis(5_000);
