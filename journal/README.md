@@ -129,7 +129,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [Balancing by load on real processes](experiments/load-balancing.md)
 - Experiment: [Long requests run in slices](experiments/loop-stalls.md)
 - Experiment: [Comparison with ZooKeeper, etcd and the baseline](experiments/peers.md)
-- Experiment: [A skeleton of a request path that pays per link](experiments/request-path-skeleton.md)
+- Experiment: [A request path that pays per link](experiments/request-path-skeleton.md)
 - Experiment: [Scale on separate machines](experiments/scale.md)
 - Experiment: [Thirty minutes of steady load](experiments/steady-load.md)
 - Experiment: [The steady tail, the collector and a cold start](experiments/steady-tail.md)
