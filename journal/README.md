@@ -19,6 +19,8 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [A planner whose decisions are logged](decisions/shard-planner.md)
 - [Warm handoffs and standbys](decisions/warm-handoffs.md)
 - Experiment: [Shard ownership in 0.3.0 and in Apache Helix](experiments/ownership-baseline.md)
+- Experiment: [Shard ownership at full size, with the agent, standbys and loads](experiments/ownership-full-size.md)
+- Experiment: [Which checks fail without each safety rule of ownership](experiments/ownership-safety-rules.md)
 - Experiment: [An independent test of handoffs, standbys, loads and deadlines](experiments/shard-sets-under-faults.md)
 
 ## Supervised commands
@@ -33,10 +35,13 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [What happens after a leadership deadline passes](decisions/client-leadership.md)
 - [Packaging the client for applications](decisions/client-packaging.md)
 - [Which member a client uses, and what remains of a failover](decisions/client-policy.md)
+- [The same worker in four languages](decisions/client-parity.md)
 - [The Go client](decisions/go-client.md)
 - [The Node client](decisions/node-client.md)
 - [The Python client](decisions/python-client.md)
+- Experiment: [Rates, failover and memory of the Go, Node and Python clients](experiments/native-clients.md)
 - Experiment: [The cost of separate, mostly idle clients](experiments/separate-clients.md)
+- Experiment: [Attempts to get two owners from the Node and Python clients](experiments/two-owners-from-clients.md)
 
 ## Keys, watches and sessions
 
@@ -53,14 +58,17 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Budgets of the etcd API](decisions/etcd-budgets.md)
 - [What the etcd API must assume of its clients](decisions/etcd-client-assumptions.md)
 - [What real etcd consumers needed](decisions/etcd-consumers.md)
+- [Importing a running etcd](decisions/etcd-import.md)
 - [Idle etcd watches](decisions/idle-etcd-watches.md)
 - [Release tickets](decisions/release-tickets.md)
+- Experiment: [The etcd API under etcdctl check perf](experiments/etcd-throughput.md)
 
 ## Replication, storage and recovery
 
 - [Clean shutdown](decisions/clean-shutdown.md)
 - [How a read is confirmed](decisions/read-rounds.md)
 - [Faults during a reconfiguration can give the faulty nodes a majority](decisions/reconfiguration-to-faulty-majority.md)
+- [Renewals pay per link](decisions/renewal-batches.md)
 - [Deadlines that survive a view change](decisions/renewal-records.md)
 - [The encoding of replication messages](decisions/replication-encoding.md)
 - [Replication: what the papers say, and where we depart from them](decisions/replication-protocol.md)
@@ -84,9 +92,11 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Failure detection between nodes that share a group](decisions/failure-detector.md)
 - [Feature levels](decisions/feature-level.md)
 - [Gossip over TCP at a constant cost per node](decisions/gossip.md)
+- [Placement constraints](decisions/placement-constraints.md)
 - [Placement without a central planner](decisions/placement.md)
 - [Where primaries go](decisions/primary-placement.md)
 - [One release of version skew](decisions/version-skew.md)
+- Experiment: [Converting the request path](experiments/request-path-conversion.md)
 
 ## Deletion, restore and forced recovery
 
@@ -110,13 +120,17 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Flat requests and batched gets](decisions/flat-requests.md)
 - [Groups without work](decisions/idle-groups.md)
 - [An atomic increment](decisions/increment.md)
+- [A start inherits the WAL instead of copying it](decisions/inherited-runs.md)
 - [One shard count for workers that hash keys](decisions/key-hashing.md)
 - [Balancing shards by load](decisions/load-balancing.md)
 - [One health model for sick nodes and links](decisions/node-health.md)
 - [Peer connections](decisions/peer-connections.md)
 - [Proof of exit](decisions/proof-of-exit.md)
+- [Read leases as a logged setting](decisions/read-leases.md)
 - [The request path and overload](decisions/request-path.md)
 - [The path between a client and its group](decisions/serving-path.md)
+- [Gets of many groups in one batch and one round](decisions/shared-reads.md)
+- [Tenants: sharing a node, and limits](decisions/tenants.md)
 - Experiment: [Baseline](experiments/baseline.md)
 - Experiment: [Single calls](experiments/calls.md)
 - Experiment: [Capacity](experiments/capacity.md)
@@ -124,11 +138,16 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [What the fixes of 0.3.0 cost](experiments/cost-of-fixes.md)
 - Experiment: [What the root-cause designs of 0.4.0 cost](experiments/cost-of-root-cause-designs.md)
 - Experiment: [Figures of earlier builds](experiments/earlier-figures.md)
+- Experiment: [`fleet` on separate machines](experiments/fleet-on-machines.md)
+- Experiment: [`fleet-small` under faults](experiments/fleet-small.md)
 - Experiment: [The forlane workload on one machine](experiments/forlane.md)
+- Experiment: [Where the time goes in `fleet`](experiments/where-the-time-goes.md)
 - Experiment: [epoll against io_uring](experiments/io-uring.md)
 - Experiment: [Balancing by load on real processes](experiments/load-balancing.md)
 - Experiment: [Long requests run in slices](experiments/loop-stalls.md)
+- Experiment: [The missed speed targets of 0.4.0](experiments/missed-speed-targets.md)
 - Experiment: [Comparison with ZooKeeper, etcd and the baseline](experiments/peers.md)
+- Experiment: [The read path, execution and the Java client](experiments/read-path.md)
 - Experiment: [A request path that pays per link](experiments/request-path-skeleton.md)
 - Experiment: [Scale on separate machines](experiments/scale.md)
 - Experiment: [Thirty minutes of steady load](experiments/steady-load.md)
@@ -144,6 +163,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 - [Kubernetes manifests](decisions/kubernetes.md)
 - [Monitoring](decisions/monitoring.md)
+- [Request metrics and the audit log](decisions/request-metrics-and-audit.md)
 - [Stale data and remedies on the status page](decisions/status-page.md)
 
 ## Tests and tools
@@ -166,4 +186,6 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [One benchmark for failovers, restarts and deploys](experiments/fault-benchmark.md)
 - Experiment: [Fuzzing](experiments/fuzzing.md)
 - Experiment: [The independent check](experiments/independent-check.md)
+- Experiment: [The check before release 0.4.0](experiments/release-check.md)
+- Experiment: [All clients and the etcd API under faults](experiments/all-clients-under-faults.md)
 - Experiment: [Seeded defects](experiments/seeded-defects.md)

@@ -1,34 +1,31 @@
 """A shard worker on the native client: python3 native_worker.py WORKER_NAME [SHARD_SET]."""
 
+import logging
 import signal
 import sys
-import time
 
 import viewstamp
 
-worker_name = sys.argv[1]
-shard_set = sys.argv[2] if len(sys.argv) > 2 else "routes"
+name, shard_set = sys.argv[1], sys.argv[2] if len(sys.argv) > 2 else "routes"
 
 
-class Listener(viewstamp.ShardListener):
-    def on_acquired(self, shard: int, token: int) -> None:
-        print(f"acquired shard {shard} with token {token}\n", end="", flush=True)
-
-    def on_released(self, shard: int, reason: viewstamp.LossReason) -> None:
-        print(f"released shard {shard}: {reason.value}\n", end="", flush=True)
+def prepare_shard(shard: int) -> None:
+    logging.info("prepared shard %d", shard)  # load its state here, before the handoff
 
 
+def serve_shard(shard: viewstamp.OwnedShard) -> None:
+    logging.info("acquired shard %d with token %d", shard.index, shard.token)
+    while shard.is_owner():
+        # This write fails once the shard has moved, however long this process was paused.
+        shard.namespace.put(f"progress/{shard_set}/{shard.index}", f"{name} {shard.token}")
+        shard.report_load(1)  # for example, requests per second
+        shard.wait_until_lost(timeout=1)
+    logging.info("released shard %d: %s", shard.index, shard.get_loss_reason())
+
+
+logging.basicConfig(stream=sys.stdout, level=logging.INFO)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # hands the shards over
 with viewstamp.connect() as client:  # reads VIEWSTAMP_ENDPOINTS
     namespace = client.get_namespace("default")
-    session = namespace.open_session(ttl=10)
-    options = viewstamp.ShardOptions(instance_id=worker_name)
-    shards = session.join_shard_set(shard_set, 6, worker_name, Listener(), options)
-    while session.is_open() and not shards.is_replaced():
-        for ownership in filter(None, map(shards.get_ownership, shards.get_owned_shards())):
-            try:  # fails once the shard has moved, however long this process was paused
-                fenced = namespace.with_fence(ownership.fencing_token)
-                fenced.put(f"progress/{ownership.fencing_token.election}", worker_name)
-            except viewstamp.ViewstampError as error:
-                print(error, file=sys.stderr)
-        time.sleep(1)
+    options = viewstamp.ShardOptions(instance_id=name, key_hashing=True)
+    namespace.run_worker(shard_set, 6, name, serve_shard, prepare=prepare_shard, options=options)

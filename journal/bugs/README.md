@@ -36,6 +36,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A resignation inside a shard callback waited for itself](resign-in-shard-callback-blocks.md)
 - [A scale-in stalls the namespace](scale-in-stalls-namespace.md)
 - [Shards stayed unowned or did not return, and an earlier count was refused](shard-assignment-gaps.md)
+- [A successor's lower maximum left its predecessor's shards unowned](successor-maximum-unowns-shards.md)
 - [Two processes replaced each other in different namespaces](takeover-across-namespaces.md)
 - [A node that had not joined answered the client's check for 0.1.0](unjoined-node-answers-level-check.md)
 - [An empty node confirmed commands for nodes and the balancer](unjoined-node-confirms-commands.md)
@@ -43,6 +44,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Supervised commands
 
+- [One process's exit delayed the agent's other reports](agent-report-queue.md)
 - [Faults around the agent's socket](agent-sockets.md)
 - [A blocked standard output ended the command of `shards join`](blocked-output-ends-worker.md)
 - [The command of `elect` got another `JAVA_HOME`](command-gets-other-environment.md)
@@ -72,6 +74,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A discarded result hung campaigns, and then all writes of their client](discarded-result-hangs-client.md)
 - [A closed watch delivered events, and open watches counted as pending calls](events-after-watch-close.md)
 - [An evicted client's next write had an unknown outcome without a fault](evicted-client-unknown-outcome.md)
+- [A client's first write waited for its whole backlog of reads](first-write-waits-for-reads.md)
+- [A resignation is reported as confirmed after a failed close of its session](resignation-confirmed-by-failed-close.md)
 - [A burst of futures started thousands of threads](futures-start-thousands-of-threads.md)
 - [Futures wait behind callbacks that block in I/O](futures-wait-behind-io.md)
 - [One callback's interrupt status reached the following ones](interrupt-reaches-later-callbacks.md)
@@ -81,6 +85,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Python shard callbacks delayed the renewals until all shards were lost](python-callbacks-delay-renewals.md)
 - [A slow Python call moved between members for ever](python-calls-move-for-ever.md)
 - [Closing a Python client in a signal handler deadlocked](python-close-in-signal-handler.md)
+- [A Python worker with many shards missed its renewals while it left](python-leave-misses-renewals.md)
 - [A Python router kept a stale table without an error](python-router-keeps-stale-table.md)
 - [A raw command ignored the fence of its view](raw-command-ignores-view.md)
 - [Serial callbacks overlapped although none hung](serial-callbacks-overlap.md)
@@ -123,6 +128,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [etcd transactions that delete different keys of one lease fence each other](etcd-shared-lease-conflicts.md)
 - [A late deletion removes a lock with a short lease id below feature level 3](etcd-short-lease-below-level-three.md)
 - [Clients that stall in their headers exhaust a node's memory](etcd-stalled-headers-exhaust-memory.md)
+- [One etcd stream could stop the keepalives of its connection](etcd-stream-takes-connection-window.md)
 - [A release that is delayed after its PING gives an etcd lock a second holder](etcd-stuck-release.md)
 - [A failed Lock call removes the key that a client's recipe has adopted](etcd-withdrawal-after-adoption.md)
 - [One put of an etcd client applies twice](etcd-write-applies-twice.md)
@@ -135,6 +141,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A misspelled header selects the namespace `default`](misspelled-namespace-header.md)
 - [A deletion did not wait for an npm election from before the upgrade](npm-election-across-upgrade.md)
 - [A progress request deadlocks an etcd Watch stream](progress-request-deadlocks-watch.md)
+- [A read limit delays the grants of etcd locks](read-limit-delays-etcd-locks.md)
 - [A refused etcd transaction rewrites its lock key](refused-acquisition-rewrites-lock.md)
 - [A refused etcd watch is silent, or ends its whole stream](refused-etcd-watch.md)
 - [The guard of an etcd deletion makes a put count as a lock](release-guard-counts-as-lock.md)
@@ -158,7 +165,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [`node-faults` failed one operation (cause not isolated)](node-faults-fails-operation.md)
 - [An obsolete disk resumed as a member, and its node exited](obsolete-disk-resumes.md)
 - [An obsolete `node remove --lost` lost a write](obsolete-loss-declaration.md)
+- [A client's outage never ended on slow disks](outage-never-ends-on-slow-disks.md)
 - [With `--trust-disk`, an overwritten end of the log lost a write](overwritten-log-tail.md)
+- [A late event loop before a failover restarted a silent worker's TTL](postponement-restarts-ttl.md)
 - [A member that is short of disk space counts a recovering member as part of the quorum](recovering-member-counts-as-quorum.md)
 - [A start under a wrong name deleted the node's watermark](refused-start-deletes-watermark.md)
 - [A dead member was never replaced under large writes](repair-never-ends-under-writes.md)
@@ -170,11 +179,13 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Recovery under full load exceeds 5 s (open)](slow-recovery-under-load.md)
 - [Syncs of over 2 s on a majority changed views without end](slow-syncs-change-views.md)
 - [A namespace with one member answered no renewal](sole-member-answers-no-renewal.md)
+- [The standby connection of three clients reported no views](standby-reports-no-views.md)
 - [Starts that neither ended nor failed](start-never-ends.md)
 - [One start without the volumes made every group need a forced recovery](start-without-volumes.md)
 - [View changes and group recoveries livelocked on slow links and disks](timeouts-discard-progress.md)
 - [A member with an old disk confirmed another member's obsolete incarnation](unverified-disk-confirms-incarnation.md)
 - [A burst of getUsage calls changes the view of a namespace with many shard sets](usage-reads-change-view.md)
+- [View changes postponed the first balancing of a set's loads](view-changes-postpone-first-balancing.md)
 - [A start with a wrong data directory marks the intact disk as old](wrong-data-directory.md)
 - [A start retries forever if `damaged` is a file or `watermark` is a directory](wrong-file-type-retries-forever.md)
 
@@ -195,9 +206,11 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Deletion, restore and forced recovery
 
 - [`backup --all` succeeded without a namespace](backup-omits-namespace.md)
+- [A forced recovery was refused because of views that had failed long before](stale-join-timeout.md)
 - [A forced recovery of the catalog ended the wait of a deletion](catalog-recovery-ends-deletion-wait.md)
 - [The history of a deletion blocks the puts of all namespaces](deleted-keys-block-puts.md)
 - [`namespace delete` succeeded while the namespace served](deleted-namespace-returns.md)
+- [A deletion reported an unknown outcome when the catalog's primary changed](deletion-ends-at-catalog-failover.md)
 - [A stalled link disabled the check of a deletion during an upgrade](deletion-guard-skipped-on-timeout.md)
 - [A namespace whose members were all gone could not be deleted](deletion-ignores-removed-members.md)
 - [Deleting a namespace during a long wait for locks blocks its name for 25.2 hours](deletion-inherits-long-wait.md)
@@ -221,7 +234,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A lock got a second holder after its namespace was replaced](lock-outlasts-replacement.md)
 - [A replacement without a survivor dropped the lost group's wait for locks](lost-group-forgets-its-wait.md)
 - [A lost namespace could not be deleted without memory for a copy](lost-namespace-deletion-needs-memory.md)
-- [One crash stops a group whose other backup lacks memory (open)](member-without-memory-blocks-view.md)
+- [One crash stops a group whose other backup lacks memory](member-without-memory-blocks-view.md)
 - [Forced recovery dropped the last write of a survivor that had missed an epoch](missed-epoch-truncates-survivor.md)
 - [A recovered catalog replaced an intact namespace while it awaited one node](one-absent-node-hides-later-group.md)
 - [A member of an earlier release served a replaced group with an upgraded member's help](outdated-member-serves-replaced-group.md)
@@ -273,11 +286,12 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Large frames never arrived over a slow link](large-frames-on-slow-link.md)
 - [Large responses on a slow link cost a live client its leadership](large-responses-cost-leadership.md)
 - [A list or backup on a full node ends as compacted](list-compacted-on-full-node.md)
+- [A list on a full node ends as compacted under writes to many keys](list-compacted-under-scattered-writes.md)
 - [One list makes large writes fail on nodes that are 20% full](list-delays-writes-on-node-with-free-memory.md)
 - [`backup --all` omitted a namespace that was created on a new node behind a partition](list-misses-growth-behind-partition.md)
 - [A deeply nested request fails nodes and shared connections](nested-request-fails-nodes.md)
 - [One deletion under overlapping watches ends a node](overlapping-watches-exhaust-heap.md)
-- [`overload` kept 73% of its peak goodput (open, cause not isolated)](overload-goodput.md)
+- [`overload` kept 73% of its peak goodput (one run has passed since)](overload-goodput.md)
 - [Overwrites end half-full nodes](overwrites-exhaust-heap.md)
 - [Overwrites fill the disk](overwrites-fill-disk.md)
 - [A slow or paused full node exits, and again at each start](paused-node-exhausts-heap.md)
@@ -286,6 +300,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [`heap_bytes` omits the pool of unused chunks](pooled-chunks-are-not-reported.md)
 - [Repeated lists make puts time out on nodes that are not full](repeated-lists-delay-writes.md)
 - [Compressed and padded requests exhaust the heap](requests-charged-by-wire-size.md)
+- [Restarts used up the last free space of a disk](restarts-fill-the-disk.md)
 - [Established streams stop without an error on full nodes](resumed-streams-stall-on-full-nodes.md)
 - [A node that returns to a grown namespace cannot start](returning-node-exhausts-heap.md)
 - [The rollback of a large deletion exhausts the heap](rollback-exhausts-heap.md)
@@ -301,16 +316,24 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Speed
 
+- [Busy event loops excused a sick node](busy-loops-excuse-a-sick-node.md)
 - [Files were not read as people type them](configuration-as-typed.md)
 - [A continuous backup misjudged when a namespace did not exist](continuous-backup-misjudges-absence.md)
 - [The manager could discard the last report of a sleeping group](discarded-report-of-a-sleeping-group.md)
 - [A drained worker stayed a standby](drained-worker-stays-standby.md)
+- [One new random draw failed five scripted tests](failures-from-one-random-draw.md)
 - [A Go worker could start OnAcquired after its leave had returned](go-acquires-after-leave.md)
+- [The cut-over of an import mishandled expiring leases and early signals](import-cut-over-leases.md)
+- [An import into nodes of 0.3.0 made leased keys permanent](import-into-earlier-release.md)
 - [One-way and partial link faults cost live workers their grants](link-faults-cost-grants.md)
+- [A new Java worker had no standby connection for up to 20 s](new-worker-has-no-standby.md)
 - [A start at the path before a move marked the moved directory as old](old-copy-at-another-path.md)
+- [A client's probe held its backlog on a slow group](probe-outlasts-the-outage.md)
+- [A group without a quorum could sleep through its timeout](sleep-before-unavailability-timeout.md)
 - [A sleeping group kept a stale memory account](sleeping-group-keeps-stale-account.md)
 - [A slow reader of a JSON response is closed as stalled](slow-json-reader-counts-as-stalled.md)
 - [`shards join` could not end a chain of forks on a busy host](supervisor-scans-all-processes.md)
+- [Traffic probes suspect a primary whose packet rate is exhausted](traffic-probes-under-packet-loss.md)
 
 ## Security
 
@@ -334,6 +357,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Tests and tools
 
 - [A test of a hung callback failed about once in ten runs](close-test-stops-in-retry-delay.md)
+- [A test of locks behind a read rate measured speed](lock-rate-test-measures-speed.md)
 - [`DevTest` used an unreserved port](dev-test-uses-unreserved-port.md)
 - [The JUnit extension failed a test that ended interrupted](junit-fails-interrupted-test.md)
 - [Netty reported a leaked buffer during the tests](leaked-buffers-in-tests.md)

@@ -15,7 +15,7 @@
   in a long outage that would discard the known routes, and the configured endpoints may be obsolete.
 - With a symbolic link to the socket, the reaper does not find the FIFO, so a killed supervisor keeps its TTL.
 - A forked child delays the proof only while it shares the current connection. After a restart of the agent, the session of a killed Python parent ended in 13 ms although its child lived. The child owns no grant.
-- One process with 65,000 sessions delayed the next report by 22 s. The agent survived with its heap of 96 MiB.
+- One process with 65,000 sessions delayed the next report by 22 s. The agent survived with its heap of 96 MiB. That was [fixed later](agent-report-queue.md).
 
 ## What held
 

@@ -1,4 +1,4 @@
-# One crash stops a group whose other backup lacks memory (open)
+# One crash stops a group whose other backup lacks memory
 
 **Found by** an independent tester (a model), in [the fix of unfiltered view changes](view-change-bypasses-memory-limit.md). A full node with a heap of 128 MiB missed joins of 28 MiB. After one of its two larger peers was killed, the group formed no view. `status` named the cause and the remedies.
 

@@ -1,4 +1,4 @@
-# `overload` kept 73% of its peak goodput (open, cause not isolated)
+# `overload` kept 73% of its peak goodput (one run has passed since)
 
 **Found by** an independent tester (a model), with `scenario overload --seed 730107` on 0.2.0. The limit is 80%, and 0.1.0 kept 101%.
 
@@ -21,3 +21,5 @@ There, 3ea24ef2 passed its one run of that seed. Shortly before, a run of f1b1e0
 
 **Still open.** At 06c3ace2, one run of that seed on an idle machine kept 73% again. 21 groups changed their view or epoch, and live workers lost 33 shards. The history had no violation.
 So the fix above does not suffice. No deterministic test shows the remaining cause.
+
+**Later.** A simulation found a collapse of slow loops, and [the limit of open requests now follows the loop](../decisions/overload.md#a-limit-that-follows-the-loop). One run of that seed then passed, with 82%.

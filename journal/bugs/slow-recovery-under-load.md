@@ -40,3 +40,25 @@ is not measured. Reading the memory and disk admission showed no wait for an emp
 **Test.** Only the scenario. The limit is a speed, which no test in CI measures.
 
 At 06c3ace2, one full-size run of seed 730103 on an idle machine needed 5.2 s after the reboot and 6.9 s after the wipe. Its other checks passed.
+
+After starts began to inherit the WAL, one run of that seed needed 6.1 s after the reboot and 13.6 s after the wipe. The machine was saturated, and its CPUs waited 270 s in all for the host's during 280 s.
+The run was ended before its history check, and the time was not analyzed.
+
+**A search for a new wait found none.** The scenario ran twice with 8 nodes and 16,000 ops/s on four cores of a busy machine, which gives each node about the same share and data. One wipe took 5.3 s, and the other wipe and both reboots 4 to 5 s.
+No node was judged sick, and the traced download of the large replica neither failed nor started late.
+
+| Phase of the wipe of 5.3 s | Time (s) |
+|---|---|
+| Until the node listens: the JVM, the options, preloaded classes and an empty storage | 2.0 |
+| Gossip brings its groups | 0.4 |
+| Links, polls and the checkpoint's offer | 0.5 |
+| The download, with its syncs and its measurement | 1.4 |
+| The log after the checkpoint | 0.9 |
+
+Each phase follows the node's share of a core.
+
+**Why a slower machine hurts the wipe most.** At 26,000 ops/s, one reboot took 5.9 s and the wipe 21.7 s, much as in the failing full-size run. The first small replica recovered after about 9 s, and the large one last.
+Its precedence in `DownloadScheduler` ends after 2 s, and it then shares the node with all others. Some sources were also reported as starved during that run.
+
+A precedence that lasts while chunks arrive, for up to 8 s, was written but not kept: both runs to measure it timed out in their set-up on an overloaded machine. It could not meet the limit either, since the phases
+before the download take 3 s even at 16,000 ops/s.

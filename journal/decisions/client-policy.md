@@ -108,7 +108,7 @@ The client's handshake timeout exceeds the node's on purpose: the node's begins 
 
 The second pair had a contended host, and supports no claim.
 
-On 60 machines, one run at 5f37e83 gave 332 ms after a kill, 291 after a pause and 655 after a partition; `docs/reference/performance.md` has the rest. After the kill and the
+On 60 machines, one run at 5f37e83 gave 332 ms after a kill, 291 after a pause and 655 after a partition; [earlier-figures.md](../experiments/earlier-figures.md#failover-on-60-machines) has the rest. After the kill and the
 pause only the first second was slow, and after the partition two. Its log has intervals of 1 s and the clocks differ, so some slow operations fell into the second before
 each fault and are not counted. The nodes used 43 cores. The groups' view numbers rose by 39 before the first fault; whether by the balancer is not known.
 

@@ -11,11 +11,33 @@ Each call is translated into native requests of an embedded client. That client 
 write exactly once across failovers, and resumes watches, so the layer has no retry logic for writes. Calling into the
 local replica would save one loopback hop for a third of the calls on 3 nodes, and almost none on 60; it was not built.
 
-grpc-netty uses the same Netty as the node, so each gRPC event loop owns one embedded client and a call never changes
+The transport uses the same Netty as the node, so each gRPC event loop owns one embedded client and a call never changes
 threads. The schema is one small `.proto` file and the method descriptors are written out, which avoids the gRPC code
 generator, its stubs and jetcd's Vert.x dependency in the product. The state machine needed one addition,
 `require_complete`: a range inside a transaction cannot be continued with a second page, and a cut result would have
 been a wrong answer.
+
+## The transport
+
+Until 0.3.0, grpc-netty served the connections. Under `etcdctl check perf` its layers and Netty's HTTP/2 connection took about a third of
+the etcd loops' time, and had to be compiled in each node; [the experiment](../experiments/etcd-throughput.md) has the figures.
+
+| Option | Result |
+|---|---|
+| Keep grpc-netty | Each response passes a write queue as three commands, each with its promises. The server acknowledges each PING with a system call of its own. |
+| Replace only gRPC's layer, on `Http2ConnectionHandler` | Not built. It keeps the flow controllers, the promises and the immediate acknowledgement. |
+| Own streams, flow control and frame output, on Netty's frame reader and HPACK decoder | Chosen. The library still parses all input. The JSON gateway had already shown that a `ServerCall` is all that the handlers need. |
+
+The package `grpc` has about 1,350 lines. It also removed three workarounds: the exchange of gRPC's channel initializer, the look-up of a connection by its
+addresses, and the decoration of its frame listener for PINGs. Its costs:
+
+- The project maintains HTTP/2's stream states and flow control. `GrpcConnectionTest` checks them with raw frames, and the tests with the Go, Java, C-core and Node clients passed unchanged.
+  No conformance suite for HTTP/2 was run.
+- The inbound window is always 1 MiB. grpc-netty enlarged it on a long link, so one connection now uploads at most 10 MiB/s at a round trip of 100 ms.
+- The connection's window is restored on receipt. At first it was not, and [one stream could stop the keepalives](../bugs/etcd-stream-takes-connection-window.md).
+- A malformed frame of one stream closes the connection. A status description and each trailer are cut at 3,000 bytes.
+- grpc-go's bandwidth PING is acknowledged with the next frame, or with the keepalive PING after 30 s. It is recognized by its constant payload; if that changes, only the saving is lost.
+- The rate of a client's PINGs is not limited. A client that leaves 1 MiB of acknowledgements unread is disconnected.
 
 ## Decisions
 
@@ -62,6 +84,6 @@ The run lasted about 20 s, and the log shows no compaction by the API server.
 own shard workers and probes stay on the native client. The proxy does not sit between a client and the etcd listener.
 
 The first capacity figures, in `../experiments/peers.md`, come from a shared machine. Saturated, the API cost 62 to 72 microseconds of
-server CPU per operation and four etcd clusters 186 to 262. The layer has not been profiled. An earlier measurement of
+server CPU per operation and four etcd clusters 186 to 262. The layer was [profiled later](../experiments/etcd-throughput.md). An earlier measurement of
 etcd on a quieter machine, with another client, reached 93,000 ops/s, which is more than half of our best run, so the
 comparison was repeated on an idle machine; see `../experiments/peers.md`.

@@ -32,6 +32,20 @@ A server could order a cancelled Put as it orders a release, by a ticket and a P
 The price would be a round trip to the primary and one to the client for each put, every overlapping read waiting for it, and a stalled client delaying any key. A comparison on the revision gives the same protection to the writes that need it, and the native clients order all writes by their numbers.
 The same holds for the deletion of a key that never had a lease.
 
+The price was measured later, with a build that passes each Put to `OrderedRelease` without its value in the ticket. The load was `etcdctl check perf --load=xl`, counted for 12 s after 20 s.
+Three nodes and the client shared four cores of a machine with a load of 44 to 70 on 32 cores, so the figures are only indicative. The order of the variants changed in each round.
+
+| | Writes per second | Server CPU per write, µs |
+|---|---|---|
+| Puts as they are | 4,568 / 8,259 / 7,776 | 696 / 287 / 307 |
+| A ticket and a PING for each | 3,612 / 7,528 / 6,366 | 914 / 328 / 440 |
+| etcd 3.4.23 | 6,518 / 5,842 / 6,738 | 416 / 462 / 408 |
+
+Tickets cost 9 to 21% of the rate, less than expected. But this load never writes a key twice, and its client never stalls. Writers of one key would take turns at a client round trip each, which was not measured. The change was not kept, and the limit remains a choice.
+
+A cheaper design was reasoned but not built. A node remembers the revision that it knew before the last PING that the client acknowledged ahead of the Put. Every later call of that client has a higher revision, so a Put that is conditional on its key being
+unchanged since then needs no wait, and only one that fails the condition needs a ticket. It needs that condition for absent keys too, and PINGs in the background.
+
 ## Relying on a lock without asking
 
 After a failed release, Go's `ResumeElection` sends nothing, and a keepalive must never wait. The release has an unknown outcome, so the client has no evidence that it still holds the lock. Any read of the key now is such evidence, which it was not in 0.3.0.

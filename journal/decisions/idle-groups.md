@@ -45,6 +45,10 @@ With sleep and the first four rows, a node with 30,000 namespaces still used 0.3
 With the new ledger, one client with 20 operations per second, and 10 s after the last creation, it used 0.11 cores and a put took 2 ms at the median.
 With 300 namespaces the same run had 0.18 cores and 8 ms, on code that was not yet compiled.
 
+That measurement came too soon after the creations. In a later run, three successive periods of 10 s, from 15 s after the last creation, had 0.094, 0.066 and 0.066 cores. A period just after a profiler had detached had 0.12.
+The profile of 15 s had 261 samples: 23% in `epoll_pwait2`, 13% in the failure detector's timer, of which the load samples are 5 points, 8% in `send`, 7% each in the loops' ticks and the WAL, and 3% in the ticks of groups.
+So what remains is about 200 timer wake-ups a second and the client's calls, and the floor is the 0.023 cores above. The nodes needed a heap of more than 2 GB to admit 30,000 replicas; this run had 6.
+
 ## Events that concern every group
 
 I expected sleep to suffice. It did not: with 30,000 namespaces, the kill of a node delayed puts by 3.9 s. After its return puts failed, and the cluster was not healthy within 60 s.

@@ -19,6 +19,7 @@ A report only writes to arrays. A sweep copies the averages into the planner's m
 A set without reports has 1,000 for every shard, so one `WorkerOrder` serves both kinds of set, and the shards of a failed worker go to the least loaded ones, the heaviest first.
 
 One flag per set is logged. Without it a new primary would see a worker with one hot shard as nearly empty, and even out the counts.
+It is [set at the first review](../bugs/view-changes-postpone-first-balancing.md), not at the first report.
 
 ## Moves
 
@@ -65,3 +66,15 @@ The first version computed the shares with streams over the workers' views, in t
 - With a TTL above 45 s, an average rests on one or two reports.
 
 [The measurements on real processes](../experiments/load-balancing.md) are separate.
+
+## Shifting loads on real processes
+
+Twelve Python workers held 240 shards on `viewstamp dev`, and reported Zipf 0.55 loads with 10% of noise every second. The loads were permuted twice, 100 s apart. This is one run, on a busy machine.
+
+| After | Busiest worker's load, relative to the mean | Moves | At (s) | The ratio after 60 s, and until the next shift |
+|---|---|---|---|---|
+| The start | 1.52 | 8 | Until 16 | 1.08 |
+| The first shift | 1.44 | 6 | 26 and 30 | 1.07 |
+| The second shift | 1.30 | 9 | 23 to 33 | 1.08 |
+
+No shard moved twice after a shift.

@@ -122,3 +122,28 @@ At level 3 it found four of the checks of result bounds failing, one with 54 MB 
 The test of nodes that 0.2.0 has filled now ends its unlimited fill with a checkpoint: its log had a history that the later heap could never hold, which the old code loaded regardless.
 The test of a full node beside larger ones ran with the balancer paused, so no balancer could have passed it; it now resumes the balancer. A test of the WAL's reclamation sampled one
 random point of a sawtooth between 9 and 17 segments, and now requires the same bound at some point of the last cycle.
+
+## The reviewer's four findings, closed
+
+**Lists** [slow the puts again](../bugs/list-compacted-under-scattered-writes.md), but only where `ListedRevisions` is not enough.
+
+**Registrations.** The argument above was wrong: a registration need not be logged before the write that uses it. While the window admits only releases, the primary answers it from memory with a random id
+(`DeferredRegistrations`), and the entry of that client's first admitted write registers the id. A client whose write waits has logged nothing. Only one primary knows an id and it logs it once, so a delayed write cannot revive an evicted client.
+A lost id gives `CLIENT_EVICTED`, which every released client handles. In `deletionFreesAnOvercommittedGroupAfterManyRegistrations`, 720 registrations now must add fewer than 20 entries.
+
+| Option | Why not |
+|---|---|
+| The client marks a registration that is for a deletion | Released clients could no longer delete, and a deletion of an absent key would still register. |
+| Deletions without a client id | A retry could execute twice, and delete a later key. |
+| Defer every registration | Each failover would evict the clients that are between their registration and their first write, and report unknown outcomes for those writes. |
+
+Below level 4 a registration is logged as before, because 0.3.0 cannot execute the new entry.
+
+**Results below level 4.** Execution cannot refuse a result there, so `ResultEstimator` adds the values that a write may return to its reservation, if they exceed 8 KiB. It measures up to 256 records and bounds a larger range by the stored bytes.
+The estimate is coarse: during an upgrade, a full node refuses a write whose large read is in the branch that does not run. The class goes when level 3 does.
+
+**Logs of 0.2.0.** The load limit counted the history that a replay passes through. The release that wrote such a log held that history in the same heap and logged its compaction, so below level 3 only the state counts during a replay.
+Later levels keep the limit, because a member that was absent replays history that it has never held. The test of those nodes has lost the checkpoint that it had been given, except for ephemeral keys: their unlimited fill leaves a history of over a quarter of the heap, which 0.2.0 would have compacted.
+Exempting the history in a checkpoint too was tried and reverted, because it would also admit the download of one from a larger node.
+
+**48 KiB per replica** stays, although an empty one has 18 KB: the first chunks and pages of a log grow to their full size with the first writes, which was measured as 31 KB, and accounts report changes only from 8 KiB on.

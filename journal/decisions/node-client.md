@@ -49,7 +49,11 @@ No callbacks overlapped, and no grant was lost. The process then had 530 MiB res
 
 ## What failed
 
-npm 11.19 accepts `git+file:///checkout#branch::path:clients/node`, but looks for `package.json` at the repository's root, and fails. So the client installs only from its package or its directory.
+npm 11.19 accepts `git+file:///checkout#branch::path:clients/node`, but looks for `package.json` at the repository's root, and fails. So the client installed only from its package or its directory.
+The manual of `npm install` documents no subdirectory, although npm's Git fetcher has had code for one since 2026.
+
+The fix is a second `package.json` at the repository's root. Its `prepare` script compiles `clients/node`, and its `files` and `exports` name that output. It repeats the version and the dependencies, so a test compares
+the two manifests. A branch that holds only the package would need a release step, and is absent from a plain checkout.
 
 ## Limits
 

@@ -65,10 +65,42 @@ so there the move is the only disturbance. The backup behind a cut link was repl
 - **Ignoring a new process's samples for 10 s** raced with the balancer, which waits as long. The samples now count at once and hold the balancer back; only the complaint waits.
 - **A short hold is not enough for trust.** A node with a narrow link is healthy as soon as it has no primaries. Hence a verdict that ends in seconds, and a probation of minutes.
 
+## Overloaded or starved
+
+The excuse by CPU time [cost grants](../bugs/busy-loops-excuse-a-sick-node.md), and its threshold of 60% also condemned nodes that were merely busy. On [30 saturated machines](../experiments/fleet-on-machines.md), whose loops ran for 38% of the time,
+15 nodes got a verdict in turn. Probation left them almost no primaries, and the goodput was 156,000 of 300,000 operations/s.
+
+`LoadMonitor` replaces that rule. The control loop samples each replica loop's timer delay and CPU time every 50 ms, and heartbeats carry the result. The reference is the loop's share of a core while it was prompt, or the median peer's if that is higher.
+
+| A late loop gets | Meaning | Effect |
+|---|---|---|
+| At least half the reference, and a quarter of a core | Busy | Excuses probe delays of up to four times its own delay. So a prompt loop no longer excuses a congested link. |
+| Less | Sick | A verdict after about 1.7 s |
+| Under a sixth of the reference and a tenth of a core, in three more samples than not | Starved, once it is 150 ms late and three times as late as the median peer | Failed at once. A group without another quorum still uses it, as with a slow disk. |
+
+| Threshold for starved | Result |
+|---|---|
+| Half the reference and a quarter of a core, in three consecutive samples | A simulated loop with 37% instead of 85% was 570 ms late, and lost 20 of 90 grants. |
+| Half the reference alone | No loss in 60 simulations. But the 30 machines had **3,988 reports in four minutes,** and a goodput of 180,000. I had taken the guard by the peers' delay for enough. |
+| That, and a tenth of a core | No report there, one verdict, and 299,000. Eight nodes on four cores still had 5 to 10 reports each in 2.5 minutes. |
+| **A sixth of the reference, and a tenth of a core** | The same for loops above 60%. It was not measured on the eight nodes. |
+
+A false failure moves all primaries of a node, and an overload has many of them. So the first row's loss is a known issue. Comparing the CPU time of the whole process should tell a node's own collector and compilers from starvation; that was not built.
+
+Two rules end the verdicts that move from node to node. Neither was measured by itself on machines.
+
+- **No verdict or probation holds while more than two nodes, and more than a tenth, are on probation.** With 15 of 30 test nodes slow in turn, at most five get one. Counting them toward the minority would have allowed 14.
+- **An observer does not complain while its median peer is over 100 ms late.** When all links become slow, the primary's are the most congested, and so are its successor's. The test of that failed on 3 of 20 seeds with the old model, and now on none.
+
+Verdicts were derived from all complaints ten times a second, which took 27% of the control loop with 60 nodes. They are now derived when a complaint or a failure changes, and every 2 s. That was not profiled again with 60 nodes.
+
+**Clients.** A starved loop cannot redirect in time, so the flag in the route that the options above reject was added after all: `sick_nodes`, in the notices of the other members. Capping a client's timeouts instead would multiply its
+duplicates in an overload, and comparing two members needs samples from an idle standby connection.
+
 ## Limits
 
 - A slow CPU that is fully used, as after thermal throttling, counts as overload and not as sickness.
 - A load that rises slowly to saturation without using a core can cause a verdict. The successor must not be on probation, so the primary moves at most once to each member per probation.
-- A spread client returns to its member every 5 s and is redirected again, until the replica is replaced. Its calls of that moment are slow.
+- While many nodes are on probation, a node that stays slow keeps its primaries, unless it is starved.
 - One stall of a successor no longer makes a view change skip it. The old mechanism did that for 5 s.
 - Lag is no signal of its own: a backup lags because its link, loop or disk is slow, which are measured.

@@ -233,3 +233,95 @@ reliable. Nearly every failure beside the hot namespace was such an operation. T
 | Shedding resumes after two fifths | | 25, 28, 29 |
 | `LoopPacer`'s limit of 10 ms instead of 3 | | 29, 25, 27 |
 | Batching after 700 ms | 214, 173, 209 | 25, 29, 28 |
+
+## A limit that follows the loop
+
+**Problem.** With all three nodes of `scenario overload` on one core of a busy machine, goodput fell from 19,000 to 29 operations/s, every group changed its view, and 261 shards were lost.
+In a second such run the compilers took 46% of the nodes' CPU time. A simulation showed the collapse without them: three nodes at 100 times the CPU costs, nine namespaces, and 90 clients with three namespaces each, a timeout of 1 s and a TTL of 5 s.
+
+**Cause.** Each bound was a count that suits a fast core: 16 calls in a client's smallest window, 512 per group and iteration, 16,384 open requests. Together they admit several seconds of a slow loop's work.
+Each iteration then reads more than the one before, and a renewal needs three of them.
+
+**Change.** After two consecutive ticks that are over 200 ms late, `RequestLimit` scales the open requests by the ratio of 200 ms to that delay, and regains an eighth with each punctual tick. While refusals exceed a quarter of the admissions,
+their retry delay doubles, up to 500 ms. Renewals keep the configured limit.
+
+The load rose in steps of 12 s, with one seed. A cell is the goodput and the lost grants of 90.
+
+| Variant | 4,000 offered | 8,000 | 14,000 |
+|---|---|---|---|
+| Fixed limit | 3,600; 0 | 457; 12 | 4; 79 |
+| Target of 80 ms | 2,331; 0 | 1,807; 0 | 1,688; 0 |
+| 150 ms | 3,025; 0 | 2,114; 0 | |
+| **200 ms** | 3,209; 0 | 2,190; 0 | |
+| 200 ms, retry delay of at most 100 ms | 3,182; 0 | 2,010; 0 | |
+
+With the fixed limit some clients had no success while others proceeded; with 200 ms the slowest had 10 a second, against a median of 24. The first two rows are from a slightly earlier commit.
+I expected a short target to be best. But the system calls of 90 connections alone take 70 ms of an iteration here, so it only shrinks the batches. Goodput near the capacity is a tenth lower than before.
+
+**Failure detection.** On the shared core, most false verdicts were probe and heartbeat timeouts of nodes that were merely behind. A peer whose responses are over 100 ms late, because of its load or like those of the others, now gets 1 s for both.
+The cost is a slower detection of a real pause during an overload. This was not measured by itself.
+
+**Result.** One full-size run of seed 730107 with both changes passed: 82% of a peak of 156,000 operations/s, no view change, no lost shard, and 100% beside the hot namespace with a p99 of 174 ms.
+The margin is thin, since the probes of that run kept only 71-75%. No run without the changes was made at that commit, so their share in the result is not known.
+
+**Left open then,** and solved in the next section: the same simulation with a jump from no load to 10,800 calls a second lost grants with one seed of two, and had a goodput of 1,084 with the other. The clients' windows are wide open then, and the limit waits for a second late tick;
+that this is the cause is a guess. Reacting to the first would also refuse the backlog after every long pause. Neither simulation is a test yet; `RequestLimitTest` covers only the limit's arithmetic.
+
+## A budget for each iteration
+
+**Problem.** `ClusterOverloadTest` is that jump, now with a TTL of 2 s. All 90 grants were lost with each of eight seeds. With a TTL of 5 s, six of the eight lost some.
+
+**Cause.** A renewal already overtook other calls in the client and in its group's queue. But it needs four iterations of two nodes, or seven if it is forwarded and changes loops, and an iteration served whatever had arrived.
+At a TTL of 2 s a renewal has 1.13 s, so the limit's own target of 200 ms per iteration was too long. The limit also had to react slowly, because its only remedy is a refusal, which is wrong after a pause.
+The guess above was right but incomplete.
+
+| Attempt | Lost grants of 90; goodput | Why |
+|---|---|---|
+| Before | 90; 1,291 and 1,407 | |
+| Pause each connection after a read, and resume an eighth of them per iteration | 90; 764 and 1,184 | The queue moves into the sockets, where a renewal cannot overtake. A round over all connections reached 2 s before the limit fell. |
+| The same with a sixteenth; with responses that leave at once | 90; 565 and 945. 90 and 77; 818 and 1,203 | |
+| **Read everything, and let calls beyond a budget wait in the loop** | 0; 1,768 and 1,713 | Renewals bypass that queue. |
+
+The figures are for seeds 1 and 2. `IterationBudget` scales the budget after each iteration so that one takes 40 ms. A wrong decrease only delays calls by a few short iterations, so it needs no second opinion.
+The budget is at least one call per connection that was read. Otherwise the reads of thousands of connections would leave no time for answers. Connections take turns of 8 calls, and so do the groups of one connection.
+A call that has waited for a third of its timeout is refused, and the wait is reported as queue delay, so the clients' windows shrink.
+
+| Target (ms); turn; refusal after; calls per read | Goodput | Least remaining validity (ms) |
+|---|---|---|
+| 40; 16; a quarter; 1 | 1,535; 1,877 | 301; 374 |
+| 60; 16; a quarter; 1 | 1,813; 1,778 | One lost; 21 |
+| 40; 16; half; 1 | 1,487; 1,858 | 301; 318 |
+| 40; 8; a quarter; 1 | 1,620; 1,769 | 321; 374 |
+| 40; 8; a quarter; 2 | 2,264; 2,299 | 114; 254 |
+| **40; 8; a third; 1** | 1,887; 1,910 | 341; 354 |
+| 25; 8; a quarter; 1 | 1,662; 1,740 | 488; 374 |
+| 30; 8; a third; 1 | 1,771; 1,868 | 448; 334 |
+
+Two calls per read give a quarter more goodput, for most of the margin. Grants matter more. I first chose 30 ms, but that cost `OverloadTest`, with its 12 deep pipelines, up to a fifth of its goodput: 4,870-6,095 in three seeds, against 5,510-6,349
+without a budget and 5,257-6,419 with 40 ms. With the two changes below and six seeds, the least validity was 263 ms at a target of 30 ms, 192 at 40 and 43 at 50; at 60, three seeds lost grants.
+
+**Peer links.** Three of the eight seeds still lost grants. They have send buffers of 11-35 KB, so the notes waited behind `Prepare` messages in the link's queue, as they would on a saturated network.
+A renewal's messages now overtake that queue, and may add 256 KiB to a full send buffer. Replication tolerates reordered messages. Those three seeds then lost no grant, with at least 263 ms of validity left.
+They cannot overtake what is already in the buffer: 1 MiB, and what the kernel holds. With 11 KB the goodput of other calls is still zero, as before, because their rounds wait behind the writes.
+
+**Forwarded renewals.** A group's queue dispatches 512 requests per iteration, and four more for each caller. A backup counts as one caller, but for a set of 20,000 workers the backups forward 20,000 renewals a second.
+Iterations of over 26 ms on the primary would thus let that queue grow without end. Each forwarded renewal now counts as the first of its client. This was found by reading.
+
+**Real processes.** One full-size run of `scenario overload` with a budget of 30 ms (seed 730107) passed: 89% of a peak of 186,000 operations/s, against 82% of 156,000 before, on another machine of the same type.
+Beside the hot namespace 99.997% succeeded, with a p99 of 256 ms instead of 174.
+
+**The first second.** An unrelated change of the client's random draws made seed 2 lose two grants. The slowest renewal took 570-1,007 ms in 16 seeds, of the 1,130 that it has, and always in the first two seconds.
+Iterations then took up to 430 ms. A short iteration had left the budget at 2,048 although its 40 calls took 25 ms, so the next ones admitted everything, and the reads and refusals that piled up meanwhile kept later ones long.
+
+| Attempt, by itself | Slowest renewal in eight seeds (ms) | Verdict |
+|---|---|---|
+| None | 597-982 | |
+| A late refusal shrinks the client's window in proportion to its delay | 575-986 | Feedback comes too late for the first second. |
+| With that: refuse after an eighth of the timeout; count four refusals as a call; half a call per read | 612-957; 571-993; 570-980 | No gain |
+| With that: client windows down to 2 instead of 16 | 508-887 | Every pause of a node would empty the windows. |
+| With that: a first budget of 128 | 570-804 | It fits only this simulated machine. |
+| **Scale the budget by the calls of every iteration, also of a short one** | 609-856 | 32 seeds lost no grant, with at most 920 ms. |
+
+The third to fifth rows also had a smaller first step of the connection's window. The seeds with send buffers of about 11-20 KB still have little or no goodput, which is now a known issue with a test.
+
+`RequestLimit` keeps its adaptive limit. The budget belongs to the connection's loop, so it does not bound what other loops and other members send to one slow loop.

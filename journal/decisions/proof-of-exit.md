@@ -84,3 +84,26 @@ With TLS the chosen options take 73.1 MiB, 52.1 of them private.
 
 The wrong guess was that the archive saves memory. It holds the node's classes too, 56 MiB, and relocation or fault-around makes all of it resident. What remains is 3,600 classes (25 MiB), the JVM's own
 code (15 MiB, shared with other JVMs) and 9 MiB of heap. A much smaller agent would need its own client without Netty and protobuf, which would repeat the routing, retries and TLS.
+
+A second series tried to bring the agent with TLS from 73.2 MiB to 64. One run each, after one report:
+
+| Change | Resident | Private |
+|---|---|---|
+| The JDK's TLS instead of BoringSSL | 72.3 | 53.4 |
+| Small symbol and string tables, no soft references, a metaspace that shrinks | 71.9 | 50.8 |
+| No generated classes for downcalls and reflection | 73.0 | 52.0 |
+| No compiled lambda forms, one processor | 73.0 | 52.0 |
+| The launcher's archive, not relocated | 74.6 | 44.6 |
+| No bytecode verification, which is unacceptable anyway | 70.6 | 49.8 |
+
+A third series started from 73.9 MiB:
+
+| Change | Resident | Private |
+|---|---|---|
+| Only the jars from which the agent loads a class, because each opened jar keeps its directory in the heap | 70.3 | 49.2 |
+| That with an archive of only the agent's classes, not relocated | 73.4 | 29.8 |
+
+The first needs a list of jars in the launcher, where a missing one fails only on a rare path. The second needs a second training run, and saves only if a host has several agents.
+
+None was kept. Native memory tracking shows 24.6 MiB of metaspace, 6.3 of symbols, 8.8 of heap and 2.5 of code; the JVM's library adds 15.0 and other shared files 6. No library has a tenth of the classes.
+So the JVM's own code and the classes are 46 MiB, which only fewer classes or a native image would reduce. **The target is missed with TLS.**

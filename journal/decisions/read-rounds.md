@@ -75,3 +75,5 @@ as they need each group's commit number. The design passed 3,000 simulator seeds
 
 A prototype had gained 23%, which this did not reproduce. The rounds of all groups already share one write, and the groups still had to process their confirmations.
 The saving in packets came from the limit alone: with four rounds in flight it was 6%, and without a limit there was none. That did not justify a second proof of a view.
+
+Both ideas were built later in another form: see [read-leases.md](read-leases.md) and [shared-reads.md](shared-reads.md).

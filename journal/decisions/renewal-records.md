@@ -48,8 +48,8 @@ Safety alone would allow a mass expiry after every outage. Three rules prevent t
   quarter of that TTL. A client that renews after a third of its TTL therefore has another third left after any failover. At a TTL of 2 s, the clock
   omits nothing of a failover of 167 ms, and at most 333 ms of one of 500 ms. A gap that is over 1 s longer is an outage, and counts as nothing.
   The grace after an outage stays.
-- **A note says whether its primary postpones expiry.** If the last one did, old ages may belong to renewals that waited in that primary's queues. The record
-  then restarts with the next view.
+- **A note says whether its primary postpones expiry.** If the last one did, old ages may belong to renewals that waited in that primary's queues. The ages
+  then [exclude that postponement](../bugs/postponement-restarts-ttl.md), and restart if it lasted over 1 s.
 - **Evidence of a backlog counts only from the start of the member's view.** A deposed primary's pause is none, and neither is a late renewal in the view's first 3 s.
 
 ## Options
@@ -113,6 +113,7 @@ long gap counted as an outage. With backups that confirm notes without recording
 
 ## Not solved
 
-- A client without a standby connection learns of a new view only through its next late renewal, and the Python client does not move its stream of grants. If the
-  former primary is cut off from its backups but not from that client, its grant arrives up to 2.5 s after the fault.
+- A client without a standby connection learns of a new view only through its next late renewal. If the
+  former primary is cut off from its backups but not from that client, its grant arrives up to 2.5 s after the fault. The Python client at first did not move its stream of grants either.
+  [What remains of this](../bugs/new-worker-has-no-standby.md) is a client's first second, and 20 s after a failover in Java.
 - A member that restarts or a reconfiguration shortly before a view change still starts the TTL again.

@@ -67,6 +67,7 @@ That argument needs two details. The adopter counts itself only with its real di
 may have collected them before the forced recovery (`nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).
 
 A replica asks for the nodes from its creation on, beside its recovery. The wait remains possible if every such poll is lost while each member in turn is wiped and recovers.
+`ForcedRecoveryTest.catalogServesOnceAllNodesRunAlthoughNoWipedMemberHasAdoptedFrozenNodes` shows it by stalling their control loops, and is an expected failure.
 
 ## Cost
 

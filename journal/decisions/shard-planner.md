@@ -100,3 +100,17 @@ The loop is no longer blocked, but **no grant is decided until the model is comp
 
 **Memory** is not at the target of 200 bytes per shard. With 100 workers and without compact object headers, a replica has about 280 and the planner 113. About 115 of the replica's are the shard's name as a string, with its entries in the map of all elections and in the session's tree.
 Removing those changes the order in which a session's elections are visited, which replay depends on. Loads add 18 bytes on the primary, only in sets that report them.
+
+A later class histogram, with the compact object headers that nodes have, 50,000 shards and 100 workers, gave these bytes per shard and replica:
+
+| Change | Election | Shard | Name | Session's tree | Map of names | Lists and sets, about | Total |
+|---|---|---|---|---|---|---|---|
+| None | 64 | 48 | 48 | 32 | 34 | 20 | 246 |
+| `ElectionIndex` finds a shard through its set, by the index in its name | 64 | 48 | 48 | 32 | 0 | 20 | 212 |
+| The release reason is a byte, and settled shards share one record of their phase | 56 | 40 | 48 | 32 | 0 | 20 | 196 |
+
+The middle row is computed from the other two. A replica now meets the target for names of up to 12 characters. **The primary misses it,** with about 105 more for the planner's `ShardView` and `PlannedShard`.
+The view is a copy on purpose: the planner compares it with the next one, and reads no state. A fenced write on a shard now parses the name and allocates a substring; that cost was not measured.
+Shards that one entry has granted to one worker have equal views, and now share one. In the same set, 1,301 views remained of 50,001, so the primary takes about 245 bytes instead of 300.
+That is the best case: each shard that moves alone, or has a standby, has a view of its own again. `PlannedShard` takes 40 of the remaining 49.
+The floor is about 40 bytes, in parallel arrays of token, owner, assignee and successor. It needs a shard to stop being an `Election`, and a session's shards to be visited in the order of their names without having names.

@@ -89,3 +89,7 @@ If an owner and its only standby fail together, the shard needs its whole warm-u
 | The client ignores a complete list; keeps its preparations after its session | 2 of 200 seeds each |
 | A report's id is not compared | `WarmHandoffTest` |
 | In one build: the release does not wait, a predecessor is told at once, and standbys are not used | `check-promises` fails `shard-preparation`, `shard-preparation-failure` and `shard-standbys`. |
+
+## Later
+
+[A further profile](../experiments/ownership-full-size.md#where-a-handoffs-time-goes) brought the pause between rounds back, together with slices of the routers' updates. The deploy then met its target.

@@ -13,7 +13,7 @@ which is. It must also never act on bytes that exist only in the page cache.
 | Unit of writing | Records with their own checksums, or block-aligned frames | Frames of at most 1 MiB, each synced before the next. No write touches a durable sector, only the last frame can be torn, and any later valid header proves that an invalid frame is damage. Records span frames, so a 50 MB write is atomic with a 1 MiB buffer. The cost is padding: a lone append occupies 4 KiB. |
 | Who encodes | The event loop, or the writer | The writer. An append queues references under one short lock. |
 | Recycling | Rename old segments, or keep their names | Keep the names, so rotation needs no directory sync. Frames carry a random run id and a sequence number, which order the files and invalidate old content. The last frame of a segment names the next one, which reveals a missing tail segment. |
-| Restart | Truncate in place, or copy the live records into a new run | Copy, then switch by renaming the manifest. One mechanism truncates at the watermark, makes cached data durable (a second `fdatasync` does not, after a failed one), drops a torn tail and records the verdict. The cost is time and free space for the live log. |
+| Restart | Truncate in place, or copy the live records into a new run | Copy, then switch by renaming the manifest. One mechanism truncates at the watermark, makes cached data durable (a second `fdatasync` does not, after a failed one), drops a torn tail and records the verdict. The cost is time and free space for the live log. From feature level 4, a start [inherits the synced frames](inherited-runs.md) instead. |
 | A second restart | No watermark until the node confirms that all groups are recovering, or a verdict per group in the log | Per group, cleared by that group's next metadata write. The node cannot forget a call, and a stale verdict survives a reboot. |
 | Publishing a checkpoint | Rename, or a unique name in the log | A unique name. A received and a local checkpoint of one op-number cannot replace each other under a reader. |
 | Damage inside the log | Keep the groups that were rewritten after it, or report all as corrupt | All. It is rare, and the node already counts as one loss. |

@@ -5,7 +5,7 @@ bin/viewstamp-test bench ownership --small --workers 6 --shards 600 --shard-warm
 ```
 
 Three nodes, six workers, the agent and the routers shared **four cores of an oversubscribed machine**, whose load average is given for 32 cores. Each phase kills one worker with 100 shards.
-The figures are only indicative, and the versions did not alternate. The full size has not run. No run had a violation.
+The figures are only indicative, and the versions did not alternate. The full size ran [later](ownership-full-size.md). No run had a violation.
 
 | Version | Load | Worker | Unserved p99 of each kill, ms | Of each crash of the command |
 |---|---|---|---|---|

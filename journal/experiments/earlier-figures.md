@@ -384,3 +384,220 @@ at the peak before the kill, as a range over 5 s intervals. No run had a violati
 - At 4 times the load the clients [send in batches](../../docs/guide/java-client.md#flow-control), which is most of their latency. 51 grants were lost.
 - View numbers beyond those of the killed node's 5 or 50 groups come mostly from false suspicions, as heartbeats share the tunnels.
 - The runs at 4 and 10 times the load have 3,000 namespaces, in 10 or 40 independent workloads, and at most 2 GB of values.
+
+## Published with 0.2.0 and 0.3.0
+
+These come from development builds of 0.2.0, and were not measured again for 0.4.0. Those marked † predate the request path and client policy of 0.2.0.
+
+### Failover on 60 machines
+
+```sh
+bin/viewstamp-test bench forlane-third --warm-up 33 --duration 8 --faults kill,pause --outage 5 --recovery 12
+```
+
+Both clusters hold 300 namespaces and 2 GB, and use TLS. The first column is one run on 60 VMs with 4 cores in three zones, driven by
+[14 more](../../docs/development/benchmarks.md#several-machines). The second has five nodes with 4 cores each. A node fault hits the node that leads the busiest namespace.
+The *failover p99* covers all operations that are offered to that node's namespaces in the next 5 s.
+
+| p99 (ms) | `forlane` on 60 machines: 145,000 ops/s | `forlane-third`: 48,000 ops/s | Target |
+|---|---|---|---|
+| Without a fault | 67 | 7-8 | |
+| Failover after a kill | 332 | 100, 89, 189 | 100 |
+| After a pause | 291 | 127, 115, 140 | 200 |
+| After a partition | 655 | 572, 478, 408 † | 200 |
+| After the loss of a zone | 315 | | 200 |
+| Namespaces with only a backup on the killed node | 63 | 57, 57, 98 | 50 |
+| The same on the paused node | 89 | 52, 31, 46 | 100 |
+| All namespaces, in the worst 5 s after a node returns | 68-94 | 10-51 | Twice the first row, or 20 |
+| The same after a zone returns | 324 | | The same |
+| The same in a rolling restart | 124 | | The same |
+| The same with 1% packet loss; with one disk at 40 operations a second | 79; 346 | | |
+
+After a power loss of all 60 machines, the operations that were due from 17 s after the launch succeeded at the full rate; the target is 8 s.
+No session expired and no guarantee was violated. That outage exceeds the sessions' TTL, so the workers kept their sessions but nearly all grants ended.
+
+### A deploy under steady load
+
+```sh
+bin/viewstamp-test bench forlane-dense --warm-up 33 --duration 10 --faults deploy --outage 5 --recovery 2 --stages
+```
+
+Five nodes with 4 cores each serve 145,000 ops/s. After the steady period, a [deploy](../../docs/development/benchmarks.md#faults) replaces all 9,000 workers in 60 s, and one node
+is killed during it. No operation failed, no session expired, and no guarantee was violated.
+
+| Figure | Runs | Target |
+|---|---|---|
+| Grants for the 1,982 shards in sets; shards that changed their instance | 1,982; 0 in each | One per shard, met |
+| Time without an owner outside the failover, p99 (ms) | 77, 96, 58 | 20, [missed](../decisions/shard-handoff.md) |
+| The longest such time within the failover (ms) | 161, 311, 252 | |
+| Failover p99 during the deploy, mostly spent in late generators (ms) | 409, 627, 614 | |
+
+### Capacity beside other systems
+
+| Workload | `SYSTEM` | ops/s at p99 10 ms | ops/s saturated | Target |
+|---|---|---|---|---|
+| `capacity` | `viewstamp-etcd` | 54,600-77,500 † | 242,000-283,000 † | |
+| | `zookeeper` | 63,800, its best run on any VM | 56,300-89,400 | |
+| | `etcd-sharded` | 8,600-9,900 | 52,400-57,700 | |
+| `capacity-single`: one namespace | `viewstamp` | 293,000-310,000 † | 497,000-551,000 † | 1,000,000 at p99 10 ms, missed |
+| | `zookeeper` | 45,400-61,700 | 28,800-32,400 | |
+
+The systems ran on different VMs, and ZooKeeper's figures predate [its current options](peers.md).
+
+### Failover beside etcd and ZooKeeper
+
+```sh
+bin/viewstamp-test bench failover-light --system SYSTEM --faults kill,pause,partition --outage 15
+```
+
+The load is 3,000 ops/s, which all three systems sustain. The first five configurations ran at the same time, unpinned. A cell has the
+failover p99 of each completed run, in milliseconds.
+
+| `SYSTEM` | Kill | Pause | Partition |
+|---|---|---|---|
+| `viewstamp` † | 143, 65 | 223, 175 | 228, 158 |
+| `etcd` | 1,114 | 1,408 | 2,105 |
+| `etcd --short-timeouts` | 286, 237 | 265, 506 | 344, 298 |
+| `zookeeper --short-timeouts` | 1,773 | 1,877 | 1,761 |
+| `zookeeper`, separately, on a heavily loaded machine | 1,825 | 14,762 | 13,246 |
+
+### Fault scenarios
+
+```sh
+bin/viewstamp-test scenario NAME
+```
+
+The [scenarios](../../docs/development/scenarios.md) run 60 nodes and 145,000 ops/s on the one VM, which saturates its CPU. `recovery-under-load` ran twice, the others once.
+
+| `NAME` | Figure | Measured | Target |
+|---|---|---|---|
+| `mass-view-change` | Failover p99 after 25 primaries are killed; after they are paused | 391 ms; 287 ms | 100 ms; 200 ms, missed |
+| | Until every group serves | 0.5 s | 2 s, met |
+| `recovery-under-load` | From a rebooted node's launch until its 50 MB replica is normal | 3.7, 5.6 s | 5 s; the second run fails the scenario |
+| | The same for a wiped node | 4.4, 7.8 s | The same |
+| | From the wiped node's first connection; the rise of the group's p99 | 3.0, 6.1 s; 1.5, 1.6 times | 2 s, missed; 2 times, met |
+| `split-heal` | From the end of the partition until all nodes agree | 2.5 s | 3 s, met |
+| `rebalance` † | Until balanced after growing from 30 to 60 nodes; after the start of a drain of 10 | 73 s; 20 s | |
+| | Rolling restart, per node | 8 s | |
+
+In `rebalance` no operation failed, but the slowest took 4.3 s and one watch ended with a compaction error. The growth leaves the busiest node short
+of CPU, and [other runs](../decisions/overload.md#each-change-by-itself) have failed operations.
+
+### Scale
+
+```sh
+bin/viewstamp-test bench WORKLOAD --endpoints LIST --part I/N --start-at TIME --latency-log FILE
+```
+
+These runs used 60 VMs with 4 cores for the nodes, and 14 or 40 with 6 or 8 cores for the [generators](../../docs/development/benchmarks.md#several-machines). All but the first have TLS.
+Every row is one run, and the VMs' processors differ by up to a factor of 2. A VM's traffic passes through a user-space tunnel that takes up to
+one of its cores, and saturates at about 100,000 packets/s.
+
+One node was killed at the peak of each run. Each p99 covers all namespaces. No generator that reported had a violation.
+
+| Load | Generators that reported | Their goodput at the peak | p99 before the kill; in the 5 s after it | Their expired sessions | Operations checked |
+|---|---|---|---|---|---|
+| `forlane` over 3,000 namespaces on 600 nodes, ten per VM, without C2 | 14 of 14 | All of 145,000 ops/s | 606 ms; 485 ms | 0 | 20.9 million |
+| 4 times: 580,000 ops/s, 160,000 sessions | 39 of 40 | All | 664 ms; 791 ms | 0 | 51.6 million |
+| 10 times: 1,450,000 ops/s, 400,000 sessions | 9 of 40 | About 85% | Infinite | **1,647** | 26.2 million |
+| 10 times, with shared clients instead of 90,000 | 39 of 40 | 98% | Infinite | 0 | 125.2 million |
+
+- **The target of a p99 of 100 ms is missed in every row.** With ten times the separate clients, live sessions expire, watches fall behind the history,
+  and most generators did not report within 50 s of the end.
+- Nodes suspect each other falsely under these loads, as heartbeats share the tunnels.
+- The runs at 4 and 10 times the load have 3,000 namespaces in 40 independent workloads, and 2 GB of values.
+
+All 600 nodes knew of the killed one within 0.5 s of the first †. An idle node costs about the same in a cluster of 600 nodes and
+3,000 namespaces as in one of 60 and 300: 4.6% of a core against 4.2%, 5.2 KB/s against 5.0, and 134 MB of RSS against 123 †.
+[The journal](scale.md) has the profile.
+
+### Memory
+
+This uses an 8-core VM and default options. Under load, three nodes with a maximum heap of 1 GB each hold all the
+data; `jcmd PID GC.class_histogram` gave one node's live heap three times in one run. Direct buffers add 8-9 MB.
+
+| Load † | Keys and values | Live heap | RSS |
+|---|---|---|---|
+| None; 15 initialized nodes | | | 117-132 MiB |
+| `forlane-small` with `"node_count": 3`, no namespace of five, `--rate 7000` | About 200 MB | 331-344 MB | 1,016-1,068 MiB |
+| `capacity --rate 30000` | 26 MB | 168-233 MB | 491-640 MiB |
+
+An idle node meets the target of 200 MB. The target for the live heap is twice the keys and values, plus bounded history.
+`forlane`'s data takes 1.7 times, history included. `capacity` is within the target only because of the
+[history](../../docs/guide/concepts.md#history) that its 300 namespaces keep. A namespace also keeps its log since the last checkpoint, of up to 1.25 times that
+checkpoint's size, so a node with one large namespace can exceed twice its data before a checkpoint. Under load the collector
+grows the heap well beyond the live data; limit it with `-Xmx` in `VIEWSTAMP_JAVA_OPTIONS`.
+
+### Single calls
+
+`bin/viewstamp-test bench calls --cli bin/viewstamp` ran three times on an 8-core AMD EPYC VM, which held the three
+nodes and the clients. [Benchmarks](../../docs/development/benchmarks.md#single-calls) describes the method. Times are in milliseconds: the range
+of the three runs' medians. The stall is the longest wait of another client's read, at ten times the size.
+
+| Call † | Usual size | API | Usual | Ten times | Stall |
+|---|---|---|---|---|---|
+| Range of 10 keys | 100,000 keys | Java | 0.3-0.6 | 0.4 | 2.1-3.5 |
+| | | etcd | 0.7-1.4 | 0.7-1.9 | 4.5-7.9 |
+| Count only | 100,000 keys | Java | 0.3-0.7 | 0.4-0.5 | 1.2-7.7 |
+| | | etcd | 0.6-0.8 | 0.6-2.0 | 2.5-7.3 |
+| Whole range | 100,000 keys; CLI 10,000 | Java | 70-81 | 869-1,138 | 36-40 |
+| | | etcd | 96-126 | 1,054-1,272 | 45-75 |
+| | | CLI | 608-1,083 | 1,036-1,510 | 7.0-14 |
+| Whole range in pages of 500 | 100,000 keys | Java | 104-164 | 1,392-3,221 | 25-69 |
+| | | etcd | 212-404 | 2,888-6,841 | 60-169 |
+| Oldest key by create revision | 100,000 keys | etcd | 7.2-7.8 | 50-74 | 51-83 |
+| One key at a past revision | 5,000 later changes | Java | 0.6-1.2 | 5.4-7.5 | 9.4-13 |
+| | | etcd | 1.3-2.1 | 5.3-8.4 | 11-30 |
+| The changed keys at a past revision, in pages | 5,000 later changes | Java | 15-24 | 151-204 | 69-72 |
+| | | etcd | 22-33 | 239-436 | 40-80 |
+| Put | 100 KiB | Java | 2.3-3.1 | 7.8-27 | 44-130 |
+| | | etcd | 3.3-4.1 | 10-14 | 14-119 |
+| Get | 100 KiB | Java | 0.5-1.0 | 1.5-6.8 | 8.8-16 |
+| | | etcd | 1.1-1.4 | 3.4-7.4 | 7.1-8.8 |
+| Transaction | 12 compares, 12 puts | Java | 1.2-2.3 | 3.7-5.1 | 13-60 |
+| | | etcd | 2.0-4.3 | 4.0-7.3 | 11-73 |
+| Prefix deletion | 10,000 keys | Java | 22-27 | 102-162 | 275-304 |
+| | | etcd | 23-28 | 153-264 | 304-373 |
+| | | CLI | 570-889 | 588-721 | 102-145 |
+| The same until a watcher has all events | 10,000 keys | Java | 55-61 | 324-439 | 415-558 |
+| Open watches | 1,000 watchers | Java | 31-60 | 333-565 | 5.2-15 |
+| | | etcd | 105-165 | 718-1,200 | 4.0-16 |
+| One put until the last watcher | 1,000 watchers | Java | 3.2-4.8 | 16-20 | 19-26 |
+| | | etcd | 7.6-11 | 51-59 | 21-38 |
+| 100 puts until the last watcher | 1,000 watchers | Java | 22-42 | 416-472 | 20-41 |
+| | | etcd | 78-119 | 889-962 | 15-18 |
+| Open sessions with one key, 64 at a time | 4,000 sessions | Java | 245-553 | 2,488-4,716 | 24-29 |
+| | | etcd | 498-915 | 5,115-6,872 | 12-24 |
+| Close them | 4,000 sessions | Java | 160-286 | 1,528-2,517 | 17-23 |
+| | | etcd | 236-419 | 2,610-3,625 | 13-22 |
+| Expire them at once, beyond the TTL | 4,000 sessions | Java | 45-52 | 385-482 | 49-53 |
+| Queue candidates | 1,000 candidates | Java | 33-48 | 208-211 | 46-79 |
+| | | etcd | 56-105 | 845-1,556 | 121-144 |
+| Resign until the successor leads | 1,000 candidates | Java | 1.7-2.7 | 1.7-2.4 | 5.1-8.4 |
+| | | etcd | 3.6-5.4 | 4.5 | 5.8-12 |
+| Join all workers, one at a time | 4,000 shards, 100 workers | Java | 3,689-4,011 | 8,430-11,213 | 151-183 |
+| Replace all workers, one at a time | 4,000 shards, 100 workers | Java | 1,167-1,402 | 8,961-14,195 | 14-27 |
+| Read a shard set | 4,000 shards | Java | 4.5-5.9 | 14-17 | 12-22 |
+| Create a namespace and write to it | 30 namespaces | Java | 16-27 | 15-22 | 4.2-13 |
+| Delete a namespace | 30 namespaces | Java | 9.1-16 | 11-12 | 6.4-10 |
+| Cluster status | 30 namespaces | Java | 3.8-6.3 | 14-19 | 2.9-6.9 |
+| Start all nodes after a kill, until a read | 20 MB | Java | 1,957-2,973 | 3,206-6,208 | |
+| Start, get one key and exit | 10,000 keys | CLI | 537-696 | 570-790 | 6.0-324 |
+
+No run had a wrong answer.
+
+| Shard without an owner † | 4,000 shards | 40,000 shards | Target |
+|---|---|---|---|
+| After a release during a rolling deploy, p99 | 7.1-13 | 10-12 | 20 |
+| The same, maximum | 7.8-31 | 26-33 | |
+| After a worker's crash, beyond the TTL; maximum of 5 crashes | 22-26 | 16-28 | 250 |
+
+At the larger size, the primary's live heap grew by 127-132 bytes per key of 26 bytes, 289 per watch,
+765-776 per session with one key and 27,806-27,846 per namespace.
+
+- An etcd lock or election scans its queue for each candidate if its prefix also has persistent or nested keys, or if it had more than 16,384 candidates at a failover.
+- The reads and writes of a namespace [wait for a prefix deletion](../../docs/guide/concepts.md#long-requests). Delete a large prefix in several ranges.
+- A caller that keeps a million keys also waits for its own garbage collector, so ten times the keys can take up to 14 times as long.
+- Sessions with one deadline expire at about 100,000 a second in a namespace, so the last of 40,000 misses TTL + 250 ms.
+
+[calls.md](calls.md) has the gain of each change.

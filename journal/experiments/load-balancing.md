@@ -1,7 +1,7 @@
 # Balancing by load on real processes
 
 One run of each, at a reduced size, with three nodes and all workers on four cores of a machine with a load of 25 to 100. So the ratios and the numbers of moves count, and the times do not.
-The workers reported exact and constant loads, and did not prepare. The full size of 100 workers has not run yet. No run had a violation.
+The workers reported exact and constant loads, and did not prepare. The full size of 100 workers ran [later](ownership-full-size.md). No run had a violation.
 
 ```
 bin/viewstamp-test bench ownership --nodes 3 --workers 12 --shards 1200 --routers 3 --zipf 0.8 --ttl 6s --server-cores 0 --phases kill,scale-out [--no-loads --quiet-time 5s]

@@ -6,7 +6,7 @@ times the generators aborted. The cause was not known.
 **Result.** The bottleneck is the VMs' packet rate, and the collapse past it was the client's own feedback. Four times the load now runs
 without a failed operation or an expired session.
 **Ten times the load is still missed, and with one client per worker and default settings, 60 nodes still collapse.**
-[earlier-figures.md](earlier-figures.md#scale) has the current figures.
+[earlier-figures.md](earlier-figures.md#scale) has the figures.
 
 Every figure is one run, on VMs whose processors differ by up to a factor of 2, so only large differences mean anything.
 
@@ -130,7 +130,7 @@ suspicions in the measured 30 s, and 398 during the set-up. The first node decla
 
 ## With the new serving path
 
-5f37e83 ran on nodes with 4 cores instead of 6, and with TLS, so its rows in `docs/reference/performance.md` are no direct comparison. Four times the load had a p99 of 664 ms, formerly 1.8-2.8 s.
+5f37e83 ran on nodes with 4 cores instead of 6, and with TLS, so its rows in [earlier-figures.md](earlier-figures.md#published-with-020-and-030) are no direct comparison. Four times the load had a p99 of 664 ms, formerly 1.8-2.8 s.
 At ten times, the ten generators whose logs were written kept about 85% of their rate, but 1,647 of the 90,000 sessions of the nine that reported expired. Over 1% of operations failed at a fifth
 of that rate already, and the one generator whose summary was read ran 2 s late. The other 31 did not report in time, so these figures may flatter. Nothing was profiled.
 With 600 nodes, status surveys were incomplete, so that run has neither a failover p99 nor a count of view changes.

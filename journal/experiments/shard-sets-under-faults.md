@@ -23,6 +23,7 @@ Three bugs came from directed cases: [a drained standby](../bugs/drained-worker-
   A burst stays in the average for 15 to 30 s, and an overload needs 20 s.
 - **A hung preparation.** A shard that loses its owner can be granted to a worker whose `OnPrepare` for it hangs. The Go client then waits for a whole preparation timeout, while the status says `owned`.
   Cancelling the preparation at the grant would discard the work of every slow one, so this stays, and the guide says it.
+  Since then the Go client counts the timeout as the set does, from the start of the preparation or the worker's latest completed one. A hang that began 20 s before the grant now costs 40 s instead of 60 s.
 
 ## Other observations
 

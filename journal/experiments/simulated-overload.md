@@ -38,3 +38,9 @@ Goodput in calls a second, in seeds 1 to 4, with one mechanism disabled. A dash 
 sockets buffer only 11 and 21 KB. Seed 4 loses goodput, and in an earlier run five of its leaders reached their deadlines. In seed 5 only 70-81% of the
 neighbour's calls succeed. The probable cause is that all windows start at their maximum, so a sudden overload queues seconds of work before the first
 signal. An `AppendWindow` that stays within four times its use raised seed 4 from 2,560 to 3,541 in that earlier run. It was left out, because its cost for bursts is not measured.
+
+## Why the packet-rate test fails on some seeds
+
+`OverloadTest.exhaustedPacketRateCostsNoGoodputSessionOrView` has one view change on about 5% of the seeds (seed 6 of the first 20). In the trace, the traffic probes of both backups time out 2 ms apart, as the overload begins, and the primary's
+heartbeats arrive 15 ms later. The primary's packet queue has just grown beyond the 37.5 ms that a probe tolerates. The first extension of a timeout follows after 280 ms.
+At that moment nothing distinguishes the queue from a pause, and a longer tolerance would slow every failover. The cost is one view change, so this was left.

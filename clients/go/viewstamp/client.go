@@ -82,6 +82,12 @@ func (c *Client) Close() error {
 	return firstError
 }
 
+func (c *Client) hasStartedClose() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isClosed
+}
+
 // addSession fails once the client is closing, because Close would miss the session.
 func (c *Client) addSession(session *Session) error {
 	c.mutex.Lock()

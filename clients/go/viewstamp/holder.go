@@ -60,7 +60,7 @@ func (h *shardHolder) acquireShard(predecessors []*callbackSequence, prepared *p
 		defer prepared.cancel(nil)
 		predecessors = slices.DeleteFunc(predecessors, func(other *callbackSequence) bool { return other == prepared.sequence })
 		// A grant can precede the end of OnPrepare, whose state OnAcquired then gets.
-		err = h.waitForCallback(prepared.returned, "PreparationTimeout", m.options.PreparationTimeout)
+		err = h.waitForCallback(prepared.returned, "the rest of PreparationTimeout", prepared.getRemainingTime())
 	}
 	for index := 0; index < len(predecessors) && err == nil; index++ {
 		err = h.waitForCallback(predecessors[index].finished, "ReleaseTimeout", m.options.ReleaseTimeout)
@@ -73,7 +73,9 @@ func (h *shardHolder) acquireShard(predecessors []*callbackSequence, prepared *p
 	}
 	if starts {
 		h.isStarted.Store(true)
-		if m.listener.OnAcquired != nil {
+		if m.listener.serveGrant != nil {
+			err = m.listener.serveGrant(h)
+		} else if m.listener.OnAcquired != nil {
 			err = m.listener.OnAcquired(ownership.Context(), h.shard, ownership.token)
 		}
 	}

@@ -82,7 +82,7 @@ func (p *userProject) checkExamples() {
 		})
 		waitUntil(t, "a fenced write of worker "+name, func() bool {
 			entry := must(namespace.Get(background, "progress/"+shardSet+"/5"))
-			return entry != nil && string(entry.Value) == name
+			return entry != nil && strings.HasPrefix(string(entry.Value), name+" ")
 		})
 		checkNoError(t, worker.Process.Signal(syscall.SIGTERM))
 		checkNoError(t, worker.Wait())

@@ -121,7 +121,7 @@ func (l *Leadership) Proclaim(ctx context.Context, value []byte) (int64, error) 
 // After an error the client goes on sending the resignation.
 func (l *Leadership) Resign(ctx context.Context) error {
 	l.requestResignation()
-	return l.lease.waitForConfirmation(ctx, l.released, fmt.Sprintf("the resignation of %+v", l.token))
+	return l.lease.confirmRelease(ctx, l.released, fmt.Sprintf("the resignation of %+v", l.token))
 }
 
 func (l *Leadership) requestResignation() {

@@ -61,6 +61,8 @@ type lease struct {
 	// Done once the session has ended locally. Its cause is an *Error that matches ErrSessionEnded.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// Set if the session has ended locally while the cluster may still have it.
+	abandonReason atomic.Pointer[string]
 }
 
 // newLease takes the time before the first send of the session's opening.
@@ -104,6 +106,14 @@ func (l *lease) end(reason string) {
 	l.period.Load().checkDeadline()
 	l.cancelGrants(SessionEnded)
 	l.cancel(l.createEndedError(reason))
+}
+
+// endAfterFailure is end for a failed request, after which the cluster may keep the grants until the session expires.
+func (l *lease) endAfterFailure(reason string, err error) {
+	if l.ctx.Err() == nil && !errors.Is(err, ErrSessionEnded) && !errors.Is(err, ErrNamespaceNotFound) {
+		l.abandonReason.Store(&reason)
+	}
+	l.end(reason)
 }
 
 func (l *lease) createEndedError(reason string) error {
@@ -194,7 +204,7 @@ func (c sessionCommand) waitForResult() (*wire.CommandResult, error) {
 			c = l.startCommand(c.command)
 			continue
 		case isRepetition || errors.Is(err, ErrSessionEnded) || errors.Is(err, ErrNamespaceNotFound):
-			l.end(failure.Message)
+			l.endAfterFailure(failure.Message, err)
 		default:
 			return nil, err
 		}
@@ -207,7 +217,7 @@ func (c sessionCommand) waitForRelease() int64 {
 	result, err := c.waitForResult()
 	if err != nil {
 		// Further renewals would keep grants that nobody uses.
-		c.lease.end("a release was refused: " + err.Error())
+		c.lease.endAfterFailure("a release was refused: "+err.Error(), err)
 	}
 	return result.GetRevision()
 }
@@ -216,6 +226,15 @@ func (c sessionCommand) waitForRelease() int64 {
 func (l *lease) startResignation(token FencingToken, reason wire.ShardResignReason) sessionCommand {
 	request := &wire.ResignRequest{Election: token.Election, Session: l.reference, Token: token.Token, Reason: reason}
 	return l.startCommand(&wire.Command{Body: &wire.Command_Resign{Resign: request}})
+}
+
+// confirmRelease is waitForConfirmation for a signal that the local end of the session also closes.
+func (l *lease) confirmRelease(ctx context.Context, signal <-chan struct{}, action string) error {
+	err := l.waitForConfirmation(ctx, signal, action)
+	if reason := l.abandonReason.Load(); err == nil && reason != nil {
+		return newError(wire.FailureCode_OUTCOME_UNKNOWN, "%s is unconfirmed until the session expires: %s", action, *reason)
+	}
+	return err
 }
 
 // waitForConfirmation waits for signal, for at most the client's timeout. The client continues the action after an error.

@@ -22,10 +22,15 @@ const (
 // loads instead of shard counts. The value holds until the next call or the end of the grant. ReportLoad does not block,
 // and has no effect if the worker does not own shard. It fails only if load is negative or not finite.
 func (m *ShardMembership) ReportLoad(shard int, load float64) error {
+	return reportLoad(m.getHolder(shard), shard, load)
+}
+
+// reportLoad checks load also if holder is nil.
+func reportLoad(holder *shardHolder, shard int, load float64) error {
 	if load < 0 || math.IsNaN(load) || math.IsInf(load, 0) {
 		return newArgumentError("load=%v of shard=%d is negative or not finite", load, shard)
 	}
-	if holder := m.getHolder(shard); holder != nil {
+	if holder != nil {
 		rounded := float32(min(load, math.MaxFloat32))
 		holder.load.Store(&rounded)
 	}

@@ -20,6 +20,8 @@ type ShardMembership struct {
 	listener   *ShardListener
 	options    ShardOptions
 	reporter   preparationReporter
+	// When an OnPrepare has last succeeded, or nil.
+	lastPreparedTime atomic.Pointer[time.Time]
 
 	// Closed at the join's result, with joinError.
 	joined    chan struct{}
@@ -181,7 +183,7 @@ func (m *ShardMembership) LeaveAfterFailure(ctx context.Context) error {
 
 func (m *ShardMembership) waitUntilLeft(ctx context.Context) error {
 	waitForSignal(ctx, m.stopped)
-	return m.lease.waitForConfirmation(ctx, m.left, fmt.Sprintf("the leave of shard set %q", m.shardSet))
+	return m.lease.confirmRelease(ctx, m.left, fmt.Sprintf("the leave of shard set %q", m.shardSet))
 }
 
 func (m *ShardMembership) getHolder(shard int) *shardHolder {

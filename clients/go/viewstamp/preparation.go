@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
 )
@@ -19,6 +20,7 @@ type preparation struct {
 	shard      int
 	id         int64
 	sequence   *callbackSequence
+	startTime  time.Time
 	// Done when the preparation has ended.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -29,7 +31,7 @@ type preparation struct {
 
 func (m *ShardMembership) startPreparation(shard int, id int64) *preparation {
 	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard)
-	p := &preparation{membership: m, shard: shard, id: id, sequence: sequence, returned: make(chan struct{})}
+	p := &preparation{membership: m, shard: shard, id: id, sequence: sequence, startTime: time.Now(), returned: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancelCause(m.activeCtx)
 	context.AfterFunc(p.ctx, p.finish)
 	go p.prepareShard(predecessors)
@@ -50,7 +52,19 @@ func (p *preparation) prepareShard(predecessors []*callbackSequence) {
 	if err != nil {
 		m.lease.client.logger.Warn("viewstamp: the preparation of a shard has failed", "shard_set", m.shardSet, "shard", p.shard, "error", err)
 	}
+	if now := time.Now(); err == nil {
+		m.lastPreparedTime.Store(&now)
+	}
 	m.reporter.addResult(m, &wire.ReportPreparationsRequest_Result{Shard: uint32(p.shard), Id: p.id, Failed: err != nil})
+}
+
+// getRemainingTime returns what is left of PreparationTimeout. As in the set, each completed preparation restarts it.
+func (p *preparation) getRemainingTime() time.Duration {
+	elapsed := time.Since(p.startTime)
+	if preparedTime := p.membership.lastPreparedTime.Load(); preparedTime != nil {
+		elapsed = min(elapsed, time.Since(*preparedTime))
+	}
+	return max(0, p.membership.options.PreparationTimeout-elapsed)
 }
 
 // markAcquired ends the preparation without OnDiscard, and returns false if it has ended before.

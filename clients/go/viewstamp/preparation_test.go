@@ -99,6 +99,27 @@ func TestGrantAtTheLeaveTimeoutWaitsForOnPrepare(t *testing.T) {
 	successor.expectEvents(t, "acquired")
 }
 
+func TestGrantIsGivenUpWhenOnPrepareHangs(t *testing.T) {
+	shardSet := createName()
+	owner := joinPreparingWorker(t, shardSet, ShardOptions{LeaveTimeout: -1})
+	owner.expectEvents(t, "acquired")
+	configureStandby(owner.ShardMembership)
+	successor := joinPreparingWorker(t, shardSet, ShardOptions{PreparationTimeout: 6 * time.Second, LeaveTimeout: -1})
+	successor.expectEvents(t, "prepare")
+	checkNoError(t, owner.Leave(background))
+	// The set grants the shard again after a backoff, without a preparation.
+	successor.expectEvents(t, "cancel", "discard", "acquired")
+}
+
+func TestGrantWaitsOnlyForTheRestOfThePreparationTimeout(t *testing.T) {
+	m := &ShardMembership{options: ShardOptions{PreparationTimeout: time.Hour}}
+	p := &preparation{membership: m, startTime: time.Now().Add(-40 * time.Minute)}
+	checkEqual(t, "the remaining time", p.getRemainingTime().Round(10*time.Minute), 20*time.Minute)
+	preparedTime := time.Now().Add(-10 * time.Minute)
+	m.lastPreparedTime.Store(&preparedTime)
+	checkEqual(t, "the remaining time after another preparation", p.getRemainingTime().Round(10*time.Minute), 50*time.Minute)
+}
+
 func TestGrantThatEndsDuringOnDiscardIsNotAcquired(t *testing.T) {
 	shardSet := createName()
 	owner := joinPreparingWorker(t, shardSet, ShardOptions{LeaveTimeout: -1})

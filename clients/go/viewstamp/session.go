@@ -159,7 +159,11 @@ func (s *Session) finishClose(memberships []*ShardMembership) {
 	if err := convertFailure(failure); l.ctx.Err() == nil && !errors.Is(err, ErrSessionEnded) && !errors.Is(err, ErrNamespaceNotFound) {
 		s.closeError = err
 	}
-	l.end(closeReason)
+	if s.closeError != nil {
+		l.endAfterFailure("its close has failed: "+s.closeError.Error(), s.closeError)
+	} else {
+		l.end(closeReason)
+	}
 	s.grantStreamOnce.Do(func() {})
 	if s.grantStream != nil {
 		l.channel.CloseStream(s.grantStream)
@@ -207,6 +211,6 @@ func (d *grantDispatcher) HandleFailure(failure *core.Failure) {
 	if s.isClosing && failure.Code == wire.FailureCode_SESSION_NOT_FOUND {
 		s.lease.end(closeReason)
 	} else {
-		s.lease.end(failure.Message)
+		s.lease.endAfterFailure(failure.Message, convertFailure(failure))
 	}
 }

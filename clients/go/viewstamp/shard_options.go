@@ -38,6 +38,9 @@ type ShardListener struct {
 	OnDiscard func(shard int)
 	// OnReplaced reports that a later process has taken over the instance id, and that this worker has left the set.
 	OnReplaced func()
+
+	// serveGrant replaces OnAcquired in RunWorker.
+	serveGrant func(holder *shardHolder) error
 }
 
 // ShardOptions say how a worker joins a shard set. The zero value has the defaults.

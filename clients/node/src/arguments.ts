@@ -22,6 +22,11 @@ export function checkString(parameter: string, value: string): string {
 }
 
 /** Returns a copy, so that the caller may reuse `value`. */
+/** For bytes that are encoded before the application's code runs again. */
+export function checkBytes(parameter: string, value: Bytes): Uint8Array {
+  return types.isUint8Array(value) ? value : copyBytes(parameter, value);
+}
+
 export function copyBytes(parameter: string, value: Bytes): Buffer {
   if (typeof value === "string") return Buffer.from(checkString(parameter, value));
   return types.isUint8Array(value) ? Buffer.from(value) : rejectArgument(parameter, value, "a string or a Uint8Array");

@@ -44,3 +44,4 @@ export {
   type TransactionResult,
 } from "./transactions.js";
 export type { Watch, WatchEvent } from "./watch.js";
+export type { OwnedShard, WorkerOptions } from "./worker.js";

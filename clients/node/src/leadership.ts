@@ -123,7 +123,7 @@ export class Leadership implements FencingToken {
     this.isResignRequested = true;
     this.lose("resigned");
     this.#onChange();
-    await this.#lease.waitForConfirmation(this.released, `the resignation of "${this.election}"`, limits);
+    await this.#lease.confirmRelease(this.released, `the resignation of "${this.election}"`, limits);
   }
 
   /** @internal A deadline that has passed unnoticed takes precedence over `reason`. */

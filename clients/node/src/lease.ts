@@ -73,6 +73,8 @@ export class Lease {
   readonly #changed = new Notifier();
   readonly #openingTime: number;
   #acceptsGrants = true;
+  /** Set if the session has ended locally while the cluster may still have it. */
+  #abandonCause: string | undefined;
 
   /** `sendTime` precedes the first send of the session's opening. */
   constructor(client: Client, channel: Channel, group: Group, info: SessionInfo, sendTime: number) {
@@ -105,6 +107,13 @@ export class Lease {
     this.#changed.notify();
   }
 
+  /** As `end` for a failed request, after which the cluster may keep the grants until the session expires. */
+  endAfterFailure(cause: string, error: unknown): void {
+    const isSessionGone = error instanceof SessionEndedError || error instanceof NamespaceNotFoundError;
+    if (!this.signal.aborted && !isSessionGone) this.#abandonCause = cause;
+    this.end(cause);
+  }
+
   createEndedError(cause: string): ViewstampError {
     return createError(FailureCode.SESSION_NOT_FOUND, `session ${this.reference.sessionId} has ended: ${cause}`);
   }
@@ -121,7 +130,7 @@ export class Lease {
         this.signal.throwIfAborted();
         if (error instanceof OutcomeUnknownError) continue;
         if (isRepetition || error instanceof SessionEndedError || error instanceof NamespaceNotFoundError) {
-          this.end(getMessage(error));
+          this.endAfterFailure(getMessage(error), error);
         }
         throw this.signal.reason ?? error;
       }
@@ -134,7 +143,7 @@ export class Lease {
       return this.signal.aborted ? 0n : (await this.runCommand(body)).revision;
     } catch (error) {
       // Further renewals would keep grants that nobody uses.
-      this.end(`a release was refused: ${getMessage(error)}`);
+      this.endAfterFailure(`a release was refused: ${getMessage(error)}`, error);
       return 0n;
     }
   }
@@ -149,6 +158,14 @@ export class Lease {
     if (latch.isSet || (await waitForPromise(latch.wait(), timeoutMs, signal))) return;
     const message = `${action} is unconfirmed: ${this.channel.describeProblem()}`;
     throw createError(FailureCode.OUTCOME_UNKNOWN, message, signal?.reason);
+  }
+
+  /** As `waitForConfirmation`, for a latch that the local end of the session also sets. */
+  async confirmRelease(latch: Latch, action: string, limits: CallLimits): Promise<void> {
+    await this.waitForConfirmation(latch, action, limits);
+    if (this.#abandonCause === undefined) return;
+    const message = `${action} is unconfirmed until the session expires: ${this.#abandonCause}`;
+    throw createError(FailureCode.OUTCOME_UNKNOWN, message);
   }
 
   /** Ends the grants at the deadline, also if the application does not check them. */

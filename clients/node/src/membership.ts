@@ -41,6 +41,8 @@ export class ShardMembership {
   readonly left = new Latch();
   /** @internal Tokens up to this belong to earlier memberships of the session. After the leave, that includes this one. */
   tokenFloor = 0n;
+  /** @internal When an `onPrepare` has last succeeded. */
+  lastPreparedTime = -Infinity;
   /** @internal */
   isLeaving = false;
   /** The shards whose callbacks are neither finished nor overdue. */
@@ -109,7 +111,7 @@ export class ShardMembership {
     this.#hasFailed ||= failed === true;
     this.startLeave("resigned", failed ? 0 : undefined);
     await this.lease.waitForConfirmation(this.stopped, action, { signal: limits.signal });
-    await this.lease.waitForConfirmation(this.left, action, limits);
+    await this.lease.confirmRelease(this.left, action, limits);
   }
 
   /** @internal `predecessor` is the session's previous membership in the set, which is leaving. */

@@ -1,5 +1,13 @@
 import { createHash, randomBytes } from "node:crypto";
-import { type Bytes, checkInt64, checkInteger, checkString, copyBytes, rejectArgument } from "./arguments.js";
+import {
+  type Bytes,
+  checkBytes,
+  checkInt64,
+  checkInteger,
+  checkString,
+  copyBytes,
+  rejectArgument,
+} from "./arguments.js";
 import { type CallOptions, getCallLimits } from "./call-options.js";
 import type { Client } from "./client.js";
 import { leaseClock } from "./clock.js";
@@ -25,6 +33,7 @@ import { Watch } from "./watch.js";
 import type { RangeResponse, TxnResponse } from "./wire/keys_pb.js";
 import type { SessionInfo } from "./wire/sessions_pb.js";
 import type { Response } from "./wire/wire_pb.js";
+import { runWorker, type WorkerOptions } from "./worker.js";
 
 export interface CompareAndSetResult {
   readonly succeeded: boolean;
@@ -123,7 +132,11 @@ export class Namespace {
 
   /** Returns the revision of the write. */
   async put(key: Bytes, value: Bytes, options?: CallOptions): Promise<bigint> {
-    const put = { key: copyBytes("key", key), value: copyBytes("value", value), sessionId: this.#settings.session?.id };
+    const put = {
+      key: checkBytes("key", key),
+      value: checkBytes("value", value),
+      sessionId: this.#settings.session?.id,
+    };
     return getBody(await this.#write({ case: "put", value: put }, options), "write").revision;
   }
 
@@ -201,6 +214,15 @@ export class Namespace {
       .value as SessionInfo;
     if (client.isClosing || !call.group) throw createClosedError();
     return new Session(new Lease(client, this.#channel, call.group, info, sendTime), secret);
+  }
+
+  /**
+   * Opens a session, joins a shard set, and runs `options.serve` for each grant. If the session ends, it joins with a new
+   * one. It hands the shards over and resolves when `options.signal` is aborted, when the client is closed, and when a
+   * later process has taken over the instance id. It fails if its first join does, or if a later one is refused.
+   */
+  runWorker(shardSet: string, shardCount: number, workerName: string, options: WorkerOptions): Promise<void> {
+    return runWorker(this.#client, this, [shardSet, shardCount, workerName], options);
   }
 
   /** Ends any client's session, and returns the revision. The successors of its grants wait for the rest of its TTL. */

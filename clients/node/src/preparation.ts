@@ -1,4 +1,5 @@
 import type { CallbackSequence } from "./callback-order.js";
+import { getTime } from "./clock.js";
 import type { ShardMembership } from "./membership.js";
 import { Latch, waitForPromise } from "./waiting.js";
 
@@ -12,6 +13,7 @@ export class Preparation {
   readonly #shard: number;
   readonly #controller = new AbortController();
   readonly #ended = new Latch();
+  readonly #startTime = getTime();
   #isAcquired = false;
 
   constructor(membership: ShardMembership, shard: number, id: bigint) {
@@ -26,6 +28,12 @@ export class Preparation {
 
   hasEnded(): boolean {
     return this.#ended.isSet;
+  }
+
+  /** Returns what is left of `preparationTimeoutMs`. As in the set, each completed preparation restarts it. */
+  getRemainingMs(): number {
+    const { settings, lastPreparedTime } = this.#membership;
+    return Math.max(0, Math.max(this.#startTime, lastPreparedTime) + settings.preparationTimeoutMs - getTime());
   }
 
   /** Only the first call has an effect. */
@@ -60,7 +68,9 @@ export class Preparation {
       failed = true;
       if (!this.hasEnded()) membership.logFailure(`onPrepare of shard ${this.#shard}`, error);
     }
-    if (!this.hasEnded()) membership.reporter.addResult({ shard: this.#shard, id: this.id, failed });
+    if (this.hasEnded()) return;
+    if (!failed) membership.lastPreparedTime = getTime();
+    membership.reporter.addResult({ shard: this.#shard, id: this.id, failed });
   }
 }
 

@@ -158,8 +158,10 @@ export class Session {
       const limits = { timeoutMs: client.timeoutMs, signal, group };
       await channel.write({ body: { case: "closeSession", value: lease.reference } }, limits);
     } catch (error) {
-      if (!(signal.aborted || error instanceof SessionEndedError || error instanceof NamespaceNotFoundError))
+      if (!(signal.aborted || error instanceof SessionEndedError || error instanceof NamespaceNotFoundError)) {
+        lease.endAfterFailure(`its close has failed: ${getMessage(error)}`, error);
         throw error;
+      }
     } finally {
       lease.end(CLOSE_CAUSE);
       if (this.#grantStream) channel.closeStream(this.#grantStream, signal.reason);
@@ -185,7 +187,7 @@ export class Session {
       // The session would otherwise keep grants that it does not know of.
       handleFailure: (error) => {
         const isClosed = this.#closeResult && error instanceof SessionEndedError;
-        queueMicrotask(() => lease.end(isClosed ? CLOSE_CAUSE : error.message));
+        queueMicrotask(() => lease.endAfterFailure(isClosed ? CLOSE_CAUSE : error.message, error));
       },
     });
     lease.channel.execute(this.#grantStream, { group: lease.group }).catch(() => {});

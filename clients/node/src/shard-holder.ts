@@ -45,7 +45,7 @@ export class ShardHolder {
     await this.#lost.wait();
     if (this.isStarted) {
       await membership.runCallback(`onReleased of shard ${shard}`, () =>
-        membership.listener.onReleased?.(shard, ownership, this.#getReleaseReason()),
+        membership.listener.onReleased?.(shard, ownership, this.getReleaseReason()),
       );
     }
     membership.lease.client.callbackOrder.finishSequence(sequence);
@@ -61,7 +61,8 @@ export class ShardHolder {
   async #acquireShard(predecessors: CallbackSequence[]): Promise<void> {
     const { preparation, ownership } = this;
     // A grant can precede the end of onPrepare, whose state onAcquired then gets.
-    if (preparation) await this.#waitForCallback(preparation.returned, "preparationTimeoutMs");
+    if (preparation)
+      await this.#waitForCallback(preparation.returned, "preparationTimeoutMs", preparation.getRemainingMs());
     for (const predecessor of predecessors) {
       if (predecessor !== preparation?.sequence) await this.#waitForCallback(predecessor.finished, "releaseTimeoutMs");
     }
@@ -71,13 +72,19 @@ export class ShardHolder {
     this.preparation = undefined;
     preparation?.end({ isAcquired: true });
     this.isStarted = true;
-    await this.membership.listener.onAcquired?.(this.shard, ownership);
+    const { listener } = this.membership;
+    await (listener.serveGrant ? listener.serveGrant(this) : listener.onAcquired?.(this.shard, ownership));
   }
 
   /** Also throws at the loss of the grant. */
-  async #waitForCallback(returned: Latch, option: "preparationTimeoutMs" | "releaseTimeoutMs"): Promise<void> {
+  async #waitForCallback(
+    returned: Latch,
+    option: "preparationTimeoutMs" | "releaseTimeoutMs",
+    remainingMs?: number,
+  ): Promise<void> {
     const timeoutMs = this.membership.settings[option];
-    if (returned.isSet || (await waitForPromise(returned.wait(), timeoutMs, this.ownership.signal))) return;
+    if (returned.isSet || (await waitForPromise(returned.wait(), remainingMs ?? timeoutMs, this.ownership.signal)))
+      return;
     this.ownership.signal.throwIfAborted();
     throw new Error(`an earlier callback of the shard has not finished within ${option}=${timeoutMs}`);
   }
@@ -106,7 +113,7 @@ export class ShardHolder {
   }
 
   /** Accounts for a handoff that has become a loss while it waited for `onAcquired`. */
-  #getReleaseReason(): LossReason {
+  getReleaseReason(): LossReason {
     const reason = this.ownership.getLossReason() ?? "resigned";
     if (!isHandoff(reason)) return reason;
     if (this.membership.lease.signal.aborted) return "session_ended";

@@ -3,6 +3,7 @@ import { checkInteger, checkOptions, checkString, MAX_SHARD_COUNT, rejectArgumen
 import type { CallOptions } from "./call-options.js";
 import { createArgumentError } from "./errors.js";
 import type { Leadership, LossReason } from "./leadership.js";
+import type { ShardHolder } from "./shard-holder.js";
 import type { JoinShardSetRequestSchema } from "./wire/shards_pb.js";
 
 const MAX_WEIGHT = 10_000;
@@ -35,6 +36,8 @@ export interface ShardListener {
   onDiscard?(shard: number): unknown;
   /** A later process has taken over the instance id, and this worker has left the set. */
   onReplaced?(): unknown;
+  /** @internal Replaces `onAcquired` in `runWorker`. */
+  serveGrant?(holder: ShardHolder): Promise<void>;
 }
 
 /** How a worker joins a shard set. `signal` and `timeoutMs` limit only the join. */

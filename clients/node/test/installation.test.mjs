@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { copyFileSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { copyFileSync, cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
+import { fileURLToPath, pathToFileURL } from "node:url";
 import { createName, endpoints, openNamespace, waitUntil, withCluster } from "./support.mjs";
 
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
@@ -22,14 +22,31 @@ function startExample(context, directory, fileName, ...args) {
   return example;
 }
 
-test("the package installs outside the checkout, and runs the examples", withCluster, async (context) => {
+function createArchive(directory) {
+  execFileSync(join(packageDirectory, "package"), ["release"], { cwd: directory });
+  return `./release/${readdirSync(join(directory, "release")).find((name) => name.endsWith(".tgz"))}`;
+}
+
+function createGitUrl(directory) {
+  const repository = join(directory, "repository");
+  const clientPaths = ["package.json", "tsconfig.json", "src"].map((name) => `clients/node/${name}`);
+  for (const path of ["package.json", ".gitignore", ...clientPaths]) {
+    cpSync(join(packageDirectory, "../..", path), join(repository, path), { recursive: true });
+  }
+  const runGit = (...args) =>
+    execFileSync("git", ["-c", "user.name=t", "-c", "user.email=t@invalid", ...args], { cwd: repository });
+  runGit("init", "--quiet");
+  runGit("add", ".");
+  runGit("commit", "--quiet", "--no-verify", "--no-gpg-sign", "--message=Add");
+  return `git+${pathToFileURL(repository)}`;
+}
+
+async function checkInstallation(context, createSource) {
   const directory = mkdtempSync(join(tmpdir(), "viewstamp-node-"));
   context.after(() => rmSync(directory, { recursive: true }));
   const runProgram = (program, ...args) => execFileSync(program, args, { cwd: directory, encoding: "utf8" });
-  runProgram(join(packageDirectory, "package"), "release");
-  const archive = readdirSync(join(directory, "release")).find((name) => name.endsWith(".tgz"));
   writeFileSync(join(directory, "package.json"), "{}");
-  runProgram("npm", "install", "--prefer-offline", "--no-audit", "--no-fund", `./release/${archive}`);
+  runProgram("npm", "install", "--prefer-offline", "--no-audit", "--no-fund", createSource(directory));
   assert.equal(runProgram(process.execPath, "--print", "require('viewstamp').getShardIndex('', 4000)"), "610\n");
 
   const source = `import { connect } from "viewstamp";
@@ -50,6 +67,21 @@ test("the package installs outside the checkout, and runs the examples", withClu
 
   worker.child.kill("SIGTERM");
   assert.deepEqual(await worker.exit, [0, null]);
-  assert.equal(worker.output.match(/released shard \d: resigned/g).length, 6);
+  assert.equal(worker.output.match(/released shard \d: release_requested/g).length, 6);
   await waitUntil(async () => (await getRoute()).includes("no owner"));
+}
+
+test("the package installs outside the checkout, and runs the examples", withCluster, (context) =>
+  checkInstallation(context, createArchive),
+);
+
+test("a Git URL installs, and runs the examples", withCluster, (context) => checkInstallation(context, createGitUrl));
+
+test("the manifest at the repository's root matches the package's", () => {
+  const readManifest = (path) => JSON.parse(readFileSync(join(packageDirectory, path), "utf8"));
+  const [root, client] = ["../../package.json", "package.json"].map(readManifest);
+  for (const field of ["name", "version", "license", "type", "engines", "dependencies"]) {
+    assert.deepEqual(root[field], client[field], field);
+  }
+  assert.deepEqual({ ...client.devDependencies, ...root.devDependencies }, client.devDependencies);
 });

@@ -73,5 +73,6 @@ def test_example_runs(get_source, python, release_directory, tmp_path, endpoints
         finally:
             worker.terminate()
         output = worker.communicate(timeout=TIMEOUT_SECONDS)[0]
-    assert (worker.returncode, output.count("acquired"), output.count("resigned")) == (0, 6, 6)
+    assert worker.returncode == 0
+    assert (output.count("acquired"), output.count("release_requested")) == (6, 6)
     assert namespace.get_leader(f"{name}/0") is None

@@ -5,7 +5,6 @@ import threading
 import time
 from collections import Counter
 
-import pytest
 from support import TIMEOUT_SECONDS, RecordingListener, wait_until, wait_until_async
 
 import viewstamp
@@ -106,9 +105,6 @@ def test_callbacks_of_one_listener_alternate_across_worker_names(namespace, name
     assert listener.events == [(0, "acquired"), (0, "resigned"), (0, "acquired")]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a leave processes all shards in one iteration"
-)
 def test_leave_is_spread_over_iterations_of_the_event_loop(endpoints, name):
     async def count_new_tasks():
         async with aio.connect(endpoints, timeout=60) as client:
@@ -117,6 +113,8 @@ def test_leave_is_spread_over_iterations_of_the_event_loop(endpoints, name):
             await wait_until_async(lambda: len(shards.get_owned_shards()) == 1000)
             earlier_tasks = asyncio.all_tasks()
             leave = asyncio.create_task(shards.leave())
+            await asyncio.sleep(0)
+            assert shards.get_owned_shards() == []
             await asyncio.sleep(0)
             new_task_count = len(asyncio.all_tasks() - earlier_tasks)
             await leave

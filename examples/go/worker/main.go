@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"fmt"
 	"log"
 	"os/signal"
 	"syscall"
@@ -15,39 +16,33 @@ import (
 
 func main() {
 	flag.Parse()
-	name, shardSet := cmp.Or(flag.Arg(0), "go"), cmp.Or(flag.Arg(1), "routes")
-	client := must(viewstamp.Connect(viewstamp.Config{})) // reads VIEWSTAMP_ENDPOINTS
-	defer client.Close()                                  // hands the shards over
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	defer stop()
-	namespace := client.GetNamespace("default")
-	serveShard := func(ctx context.Context, shard int, token viewstamp.FencingToken) error {
-		log.Printf("acquired shard %d with token %d", shard, token.Token)
-		for ctx.Err() == nil { // until the grant is lost
-			// This write fails once the shard has moved, however long this process was paused.
-			if _, err := namespace.WithFence(token).Put(ctx, "progress/"+token.Election, []byte(name)); err != nil {
-				log.Print(err)
-			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Second):
-			}
-		}
-		log.Printf("released shard %d: %v", shard, context.Cause(ctx))
-		return nil
-	}
-	session := must(namespace.OpenSession(ctx, 10*time.Second))
-	listener := &viewstamp.ShardListener{OnAcquired: serveShard}
-	shards := must(session.JoinShardSet(ctx, shardSet, 6, name, listener, viewstamp.ShardOptions{InstanceID: name, KeyHashing: true}))
-	select {
-	case <-ctx.Done():
-	case <-shards.Done(): // a successor has the instance id, or the session has ended
-	}
-}
-
-func must[T any](value T, err error) T {
+	client, err := viewstamp.Connect(viewstamp.Config{}) // reads VIEWSTAMP_ENDPOINTS
 	if err != nil {
 		log.Fatal(err)
 	}
-	return value
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM) // hands the shards over
+	worker := viewstamp.Worker{ShardSet: cmp.Or(flag.Arg(1), "routes"), ShardCount: 6, Name: flag.Arg(0), Serve: serveShard, Prepare: prepareShard}
+	worker.Options = viewstamp.ShardOptions{InstanceID: worker.Name, KeyHashing: true}
+	if err := client.GetNamespace("default").RunWorker(ctx, worker); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func prepareShard(_ context.Context, shard int) error {
+	log.Printf("prepared shard %d", shard) // load its state here, before the handoff
+	return nil
+}
+
+func serveShard(shard *viewstamp.OwnedShard) error {
+	log.Printf("acquired shard %d with token %d", shard.Index, shard.Token.Token)
+	for ; shard.IsOwner(); shard.WaitUntilLost(time.Second) {
+		// This write fails once the shard has moved, however long this process was paused.
+		value := fmt.Appendf(nil, "%s %d", flag.Arg(0), shard.Token.Token)
+		if _, err := shard.Namespace.Put(context.Background(), "progress/"+shard.Token.Election, value); err != nil {
+			return err
+		}
+		_ = shard.ReportLoad(1) // for example, requests per second
+	}
+	log.Printf("released shard %d: %v", shard.Index, shard.LossReason())
+	return nil
 }

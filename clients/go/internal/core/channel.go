@@ -74,7 +74,11 @@ func (c *Channel) StartWrite(ctx context.Context, command *wire.Command, options
 
 // StartRead queues a request that may be repeated: a read or a renewal.
 func (c *Channel) StartRead(ctx context.Context, request *wire.Request, options CallOptions) *Call {
-	return c.startCall(ctx, newCall(ctx, c, c.selectQueue(request), request, options))
+	call := newCall(ctx, c, c.selectQueue(request), request, options)
+	if interval := options.Timeout / duplicateDivisor; call.queue == &c.renewals && interval > 0 {
+		call.duplicate = &duplicate{interval: interval, dueTime: getTime() + interval}
+	}
+	return c.startCall(ctx, call)
 }
 
 // StartStream queues a stream. ctx and options.Timeout limit only the time until its first response.
@@ -231,13 +235,17 @@ func (c *Channel) sendCalls() {
 	if c.writes.first != nil && c.writes.clientID == 0 && !c.isRegistering {
 		c.startRegistration(createRegistration())
 	}
+	isProbed := c.selector.isProbed(member, now)
 	for _, queue := range []*callQueue{&c.renewals, &c.urgentCalls, &c.reads} {
 		for call := queue.findSendable(now); call != nil; call = queue.findSendable(now) {
+			if isProbed && queue.inFlightCount > 0 && queue != &c.renewals {
+				break
+			}
 			queue.recordAttemptStart(call, now)
 			call.sendAttempt(member, c.group.ID, now)
 		}
 	}
-	for mayWrite {
+	for mayWrite && (!isProbed || c.writes.inFlightCount == 0) {
 		call := c.writes.takeSendable(now)
 		if call == nil {
 			break
@@ -262,11 +270,11 @@ func (c *Channel) selectMember(now time.Duration) (member *node, mayWrite bool) 
 	if isStalled {
 		c.selector.findMember(current).demotedUntil = now + stallDemotion
 	}
-	best := c.selector.selectMember(now)
+	best := c.selector.selectMember(now, nil)
 	if best == nil || best == current {
 		return best, true
 	}
-	if current != nil && (isStalled || !c.selector.findMember(current).isUsable(now)) {
+	if current != nil && (isStalled || c.selector.findMember(current).isSick || !c.selector.findMember(current).isUsable(now)) {
 		c.failoverCount = min(c.failoverCount+1, maxFailoverCount)
 		// The streams of grants move too. They must not wait until the connection to a silent member times out.
 		c.retryCalls(func(call *Call) bool { return call.node != best && (call.isQueued || call.queue == &c.urgentCalls) })
@@ -291,6 +299,7 @@ func (c *Channel) runTimer() {
 		c.expireCalls(now)
 	}
 	if c.member != nil {
+		c.duplicateLateRenewals(now)
 		lateDelay := c.member.getLateDelay() << max(0, c.failoverCount-2)
 		if slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.getWait(now) > lateDelay }) {
 			c.member.pingIfSilent(now, lateDelay)

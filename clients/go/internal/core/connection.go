@@ -79,6 +79,7 @@ func (c *connection) open(hello *wire.Hello) (*wire.HelloReply, *Failure) {
 		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "%v", err)
 	}
 	c.socket, c.stream = socket, socket
+	c.runIfCurrent(func() { c.node.pool.handshakes.recordAccept(c.node, getTime()) })
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	reply, err := c.exchangeHello(hello)
 

@@ -15,6 +15,8 @@ const (
 	// For these times, all other members are preferred to one that has stalled, and to a backup that has refused.
 	stallDemotion   = 2 * time.Second
 	refusalDemotion = 5 * time.Second
+	// maxProbeTime ends a probe that the member may have accepted, and that a slow disk delays.
+	maxProbeTime = time.Second
 )
 
 type member struct {
@@ -25,6 +27,8 @@ type member struct {
 	randomRank   uint64
 	avoidedUntil time.Duration
 	demotedUntil time.Duration
+	// According to the latest notice of a member that was not sick.
+	isSick bool
 }
 
 // memberSelector keeps the newest route of one group, and orders its members by preference.
@@ -35,6 +39,10 @@ type memberSelector struct {
 	isSpread     bool
 	members      []*member
 	refusalCount int
+	// The streams have moved to the member that isSpread prefers.
+	hasSpreadStreams bool
+	// The standby connection on which locate_primary was sent last.
+	subscribedConnection *connection
 }
 
 func (s *memberSelector) offerRoute(route *wire.Route) {
@@ -68,6 +76,15 @@ func (s *memberSelector) offerRoute(route *wire.Route) {
 	}
 }
 
+// updateSickMembers ignores the notices of a sick sender, which may be seconds old.
+func (s *memberSelector) updateSickMembers(sender *node, notice *wire.Route) {
+	if notice.Epoch == s.epoch && notice.View == s.view && !s.findMember(sender).isSick {
+		for _, m := range s.members {
+			m.isSick = slices.Contains(notice.SickNodes, m.name)
+		}
+	}
+}
+
 func (s *memberSelector) getRank(m *member) uint64 {
 	if m.name == s.primary && !s.isSpread {
 		return 0
@@ -93,6 +110,16 @@ func (s *memberSelector) listNodes() []*node {
 	return nodes
 }
 
+// findPrimary returns nil while the primary or its address is unknown.
+func (s *memberSelector) findPrimary() *node {
+	for _, m := range s.members {
+		if m.name == s.primary {
+			return m.node
+		}
+	}
+	return nil
+}
+
 // findMember returns a placeholder if n is no member.
 func (s *memberSelector) findMember(n *node) *member {
 	for _, m := range s.members {
@@ -112,33 +139,46 @@ func (s *memberSelector) recordRefusal(n *node, code wire.FailureCode, now, minD
 	s.refusalCount++
 }
 
+// isProbed reports whether n has refused a call since the last result. It then gets one call of each kind at a time,
+// because the refusal of a whole backlog would take the CPU time that a restarted node needs to load.
+func (s *memberSelector) isProbed(n *node, now time.Duration) bool {
+	return s.refusalCount > 0 && now < s.findMember(n).avoidedUntil+maxProbeTime
+}
+
+// shouldBeLeft reports whether the member is sick or stopping. It is then used only while no other is usable.
+func (m *member) shouldBeLeft() bool {
+	return m.isSick || (m.node != nil && m.node.isStopping)
+}
+
 // getDemotionEnd returns now for a member that is not demoted.
 func (m *member) getDemotionEnd(now time.Duration) time.Duration {
-	if m.node != nil && m.node.isStopping {
+	if m.shouldBeLeft() {
 		return never
 	}
 	return max(now, m.demotedUntil)
 }
 
 // maintainStandby keeps a connection to the member that would follow current, so that a failover needs no handshake.
-func (s *memberSelector) maintainStandby(current *node, now time.Duration) {
+// It returns that member's node, or nil.
+func (s *memberSelector) maintainStandby(current *node, now time.Duration) *node {
 	for _, m := range s.members {
-		if m.node != nil && m.node != current && !m.node.isStopping {
+		if m.node != nil && m.node != current && !m.shouldBeLeft() {
 			m.node.connect(now)
 			m.node.pingIfSilent(now, standbyPingDelay)
 			if m.node.failure == nil {
-				return
+				return m.node
 			}
 		}
 	}
+	return nil
 }
 
 func (m *member) isUsable(now time.Duration) bool {
 	return m.node.isResponsive(now) && now >= m.avoidedUntil
 }
 
-// selectMember returns the most preferred usable member or nil, and starts to connect to a better one.
-func (s *memberSelector) selectMember(now time.Duration) *node {
+// selectMember returns the most preferred usable member other than excluded, or nil. It starts to connect to a better one.
+func (s *memberSelector) selectMember(now time.Duration, excluded *node) *node {
 	members := s.members
 	if slices.ContainsFunc(members, func(m *member) bool { return m.getDemotionEnd(now) > now }) {
 		members = slices.Clone(members)
@@ -146,7 +186,7 @@ func (s *memberSelector) selectMember(now time.Duration) *node {
 	}
 	mayConnect := true
 	for _, m := range members {
-		if m.node == nil {
+		if m.node == nil || m.node == excluded {
 			continue
 		}
 		if m.isUsable(now) {

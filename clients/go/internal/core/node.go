@@ -19,7 +19,8 @@ const (
 	// restartDelay is the least time before a connection to a node that has stopped.
 	restartDelay  = time.Second
 	unusedTimeout = time.Minute
-	minLateDelay  = 20 * time.Millisecond
+	// minLateDelay exceeds the usual pause of a healthy node, and its backlog after a failover, which pings would lengthen.
+	minLateDelay = 40 * time.Millisecond
 )
 
 type responseHandler interface {
@@ -58,7 +59,7 @@ type node struct {
 
 // connect starts to connect, unless the node has a connection or is in its backoff.
 func (n *node) connect(now time.Duration) {
-	if n.connection != nil || now < n.nextConnectTime || n.pool.isClosed {
+	if n.connection != nil || now < n.nextConnectTime || n.pool.isClosed || !n.pool.handshakes.allowsAttempt(now) {
 		return
 	}
 	c := &connection{node: n, hasOutput: make(chan struct{}, 1)}
@@ -148,6 +149,7 @@ func (n *node) completeHandshake(reply *wire.HelloReply) {
 		n.fail(newFailure(wire.FailureCode_HANDSHAKE_MISMATCH, "cluster_id=%016x, expected %016x", reply.ClusterId, pool.clusterID))
 	default:
 		pool.clusterID = max(pool.clusterID, reply.ClusterId)
+		pool.handshakes.recordCompletion()
 		n.isReady, n.failure, n.featureLevel = true, nil, reply.FeatureLevel
 		n.livenessTimer = time.AfterFunc(idlePingDelay/2, func() { c.runIfCurrent(n.checkLiveness) })
 		n.notifyChannels()
@@ -161,7 +163,9 @@ func (n *node) checkLiveness() {
 		if n.isStopping || n.getPingAge(now) > streamPingTimeout {
 			channel.leaveNode(n, now)
 		} else if channel.member == n {
-			channel.selector.maintainStandby(n, now)
+			channel.maintainStandby(now)
+			channel.spreadStreams(now)
+			channel.leaveSickMembers(now)
 		}
 		hasUsers = hasUsers || channel.member == n
 	}
@@ -193,7 +197,7 @@ func (n *node) dispatchResponses(responses []*wire.Response) {
 			n.livenessTimer.Reset(0)
 		} else if response.Id == 0 {
 			for _, channel := range n.pool.channels {
-				channel.onNotice(response)
+				channel.onNotice(n, response)
 			}
 		}
 	}
@@ -215,6 +219,7 @@ func (n *node) fail(failure *Failure) {
 	n.failure = newFailure(failure.Code, "node %s: %s", n.address, failure.Message)
 	n.nextConnectTime = getTime() + computeBackoff(n.failureCount, 50*time.Millisecond, 2*time.Second)
 	n.failureCount++
+	n.pool.handshakes.recordFailure(n, getTime())
 	n.notifyChannels()
 }
 

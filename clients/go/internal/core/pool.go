@@ -55,12 +55,13 @@ type Pool struct {
 	accessToken string
 	goroutines  sync.WaitGroup
 
-	mutex     sync.Mutex
-	clusterID uint64
-	isClosed  bool
-	endpoints []*node
-	nodes     map[string]*node
-	channels  map[string]*Channel
+	mutex      sync.Mutex
+	clusterID  uint64
+	handshakes handshakeBackoff
+	isClosed   bool
+	endpoints  []*node
+	nodes      map[string]*node
+	channels   map[string]*Channel
 	// The channels that may be able to send, which unlock polls.
 	scheduledChannels []*Channel
 }

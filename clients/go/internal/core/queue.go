@@ -5,8 +5,6 @@ import "time"
 const (
 	minWindow = 16
 	maxWindow = 1024
-	// maxInFlightBytes bounds the bytes that a renewal or a ping waits behind on its connection.
-	maxInFlightBytes = 1 << 20
 
 	// The time that a member which answers pings gets for a call follows recent long waits, within these limits.
 	minStallTimeout = 500 * time.Millisecond
@@ -23,6 +21,7 @@ type callQueue struct {
 	inFlightCount int
 	inFlightBytes int
 	window        int
+	byteWindow    byteWindow
 	pausedUntil   time.Duration
 	overloadCount int
 
@@ -77,7 +76,7 @@ func (q *callQueue) appendCalls(calls []*Call) []*Call {
 
 // findSendable returns the first call without an attempt if it may be sent now, or nil.
 func (q *callQueue) findSendable(now time.Duration) *Call {
-	if now < q.pausedUntil || q.inFlightCount >= q.window || q.inFlightBytes >= maxInFlightBytes {
+	if now < q.pausedUntil || q.inFlightCount >= q.window || q.inFlightBytes >= q.byteWindow.getLimit(now) {
 		return nil
 	}
 	for q.cursor != nil && q.cursor.node != nil {
@@ -134,7 +133,8 @@ func (q *callQueue) getStallTimeout(now time.Duration) time.Duration {
 	return minStallTimeout
 }
 
-func (q *callQueue) recordResult() {
+func (q *callQueue) recordResult(call *Call, now time.Duration) {
+	q.byteWindow.recordResult(now, len(call.body))
 	q.overloadCount = 0
 	q.window = min(maxWindow, q.window+1)
 }

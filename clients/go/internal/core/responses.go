@@ -28,9 +28,9 @@ func isMemberRefusal(code wire.FailureCode) bool {
 
 func (c *Channel) onResponse(call *Call, response *wire.Response) {
 	member, failure, isFirst := call.node, response.GetFailure(), call.isQueued
+	now := getTime()
 	if isFirst {
 		c.failoverCount = 0
-		now := getTime()
 		call.queue.recordAttemptEnd(call, now)
 		call.queue.restartWait(now)
 		c.scheduleSend()
@@ -45,7 +45,7 @@ func (c *Channel) onResponse(call *Call, response *wire.Response) {
 	}
 	if isFirst {
 		call.queue.removeCall(call)
-		call.queue.recordResult()
+		call.queue.recordResult(call, now)
 		c.recordService()
 		if !call.isDone {
 			call.Group = c.group

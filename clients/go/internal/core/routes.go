@@ -18,19 +18,74 @@ func (c *Channel) onNodeChanged(changed *node) {
 	c.scheduleSend()
 }
 
-// leaveNode moves the channel and its streams away from a stopping or silent node, once another member is usable.
+// leaveNode moves the channel and its streams away from a stopping, sick or silent node, once another member is usable.
 func (c *Channel) leaveNode(n *node, now time.Duration) {
 	if c.selector == nil || !slices.Contains(c.selector.listNodes(), n) {
 		return
 	}
-	if member, _ := c.selectMember(now); member != nil && member != n && !member.isStopping {
+	if member, _ := c.selectMember(now); member != nil && member != n && !c.selector.findMember(member).shouldBeLeft() {
 		c.retryCalls(func(call *Call) bool { return call.node == n && call.streamHandler != nil })
 	}
 	c.scheduleSend()
 }
 
-func (c *Channel) onNotice(response *wire.Response) {
-	c.offerRoute(response.GetRouteChange())
+// leaveSickMembers also runs periodically, because no other member may be connected at the notice.
+func (c *Channel) leaveSickMembers(now time.Duration) {
+	for _, m := range c.selector.members {
+		if m.isSick {
+			c.leaveNode(m.node, now)
+		}
+	}
+}
+
+// maintainStandby addresses the group once per standby connection, which then reports each new view.
+func (c *Channel) maintainStandby(now time.Duration) {
+	standby := c.selector.maintainStandby(c.member, now)
+	if standby == nil || !standby.isReady || standby.connection == c.selector.subscribedConnection {
+		return
+	}
+	c.selector.subscribedConnection = standby.connection
+	request := &wire.Request{GroupId: c.group.ID, Body: &wire.Request_LocatePrimary{LocatePrimary: &wire.Empty{}}}
+	standby.sendRequest(request, handlerFunc(func(response *wire.Response) {
+		standby.forgetRequest(response.Id)
+		c.onViewReported(standby, response.GetRoute())
+	}))
+}
+
+// spreadStreams moves the streams once to the member that the group's request to spread prefers. A client without
+// calls, such as a router, would otherwise stay at the primary.
+func (c *Channel) spreadStreams(now time.Duration) {
+	if !c.selector.isSpread || c.selector.hasSpreadStreams {
+		return
+	}
+	if member, _ := c.selectMember(now); member != nil && member == c.selector.members[0].node {
+		c.selector.hasSpreadStreams = true
+		c.retryCalls(func(call *Call) bool { return call.node != member && call.streamHandler != nil })
+	}
+}
+
+// onViewReported moves the streams away from a replaced primary, unless that is sender. It may be paused or cut off.
+func (c *Channel) onViewReported(sender *node, route *wire.Route) {
+	selector := c.selector
+	if selector == nil {
+		c.offerRoute(route)
+		return
+	}
+	former := selector.findPrimary()
+	c.offerRoute(route)
+	if former != nil && former != sender && former != selector.findPrimary() {
+		selector.findMember(former).demotedUntil = getTime() + stallDemotion
+		c.retryCalls(func(call *Call) bool { return call.node == former && call.streamHandler != nil })
+	}
+}
+
+func (c *Channel) onNotice(sender *node, response *wire.Response) {
+	notice := response.GetRouteChange()
+	c.onViewReported(sender, notice)
+	if notice != nil && c.group != nil && notice.GroupId == c.group.ID {
+		c.selector.updateSickMembers(sender, notice)
+		c.leaveSickMembers(getTime())
+	}
 	if entry := response.GetAddressChange(); entry != nil && c.selector != nil {
 		c.selector.updateAddress(entry)
 	}

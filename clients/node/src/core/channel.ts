@@ -14,6 +14,7 @@ import {
   type StreamHandler,
 } from "./call.js";
 import { isFinal, isMemberRefusal } from "./codes.js";
+import { Duplicate } from "./duplicate.js";
 import { type Node, type RequestBody, TICK_INTERVAL_MS } from "./node.js";
 import type { Pool } from "./pool.js";
 import { CallQueue } from "./queue.js";
@@ -86,6 +87,9 @@ export class Channel {
       call.listener = { resolve, reject };
       call.group = group;
       if (timeoutMs !== undefined) call.deadline = getTime() + timeoutMs;
+      if (call.queue === this.#renewals) {
+        call.duplicate = new Duplicate(call, getTime(), (response) => this.#onDuplicateResult(call, response));
+      }
       if (signal) {
         const abortCall = (): void =>
           this.#failCalls([call], this.#createWaitError(`aborted (${getMessage(signal.reason)})`, signal.reason));
@@ -150,15 +154,38 @@ export class Channel {
     this.scheduleSend();
   }
 
-  /** Moves the channel and its streams away from a stopping or silent node, once another member is usable. */
+  /** Moves the channel and its streams away from a stopping, sick or silent node, once another member is usable. */
   leaveNode(node: Node, now: number): void {
     const group = this.router.group;
     if (!group?.members.listNodes().includes(node)) return;
     const best = this.#selectMember(group, now);
-    if (best && best !== node && best === this.member && !best.isStopping) {
-      this.#retryCalls((call) => call.node === node && call.stream !== undefined);
-    }
+    if (best && best !== node && best === this.member && !best.isStopping && !group.members.isSick(best))
+      this.reopenStreams(node);
     this.scheduleSend();
+  }
+
+  /** Also runs periodically, because no other member may be connected at the notice. */
+  leaveSickMembers(now: number): void {
+    const members = this.router.group?.members;
+    for (const node of members?.listNodes() ?? []) {
+      if (members?.isSick(node)) this.leaveNode(node, now);
+    }
+  }
+
+  /**
+   * Moves the streams once to the member that the group's request to spread prefers. A client without calls, such as a
+   * router, would otherwise stay at the primary.
+   */
+  spreadStreams(now: number): void {
+    const group = this.router.group;
+    const target = group?.members.findSpreadTarget();
+    if (!group || !target || this.#selectMember(group, now) !== target || this.member !== target) return;
+    group.members.hasSpreadStreams = true;
+    this.#retryCalls((call) => call.node !== target && call.stream !== undefined);
+  }
+
+  reopenStreams(node: Node): void {
+    this.#retryCalls((call) => call.node === node && call.stream !== undefined);
   }
 
   /** Fails the calls that belong to the group. The others wait for its successor. */
@@ -173,8 +200,8 @@ export class Channel {
   onResponse(call: Call, node: Node, response: Response): void {
     const isFirst = call.isQueued;
     const failure = response.body.case === "failure" ? response.body.value : undefined;
+    const now = node.connection?.lastReceiveTime ?? getTime();
     if (isFirst) {
-      const now = node.connection?.lastReceiveTime ?? getTime();
       this.#failoverCount = 0;
       call.queue.recordAttemptEnd(call, now);
       call.queue.restartWait(now);
@@ -190,7 +217,7 @@ export class Channel {
     }
     if (isFirst) {
       call.queue.removeCall(call);
-      call.queue.recordResult();
+      call.queue.recordResult(call, now);
       call.group = this.router.group;
       call.deadline = Infinity;
       if (call.stream) this.#establishedStreams.add(call);
@@ -201,6 +228,12 @@ export class Channel {
       this.#removeCall(call);
       call.isSuspended = true;
     }
+  }
+
+  #onDuplicateResult(call: Call, response: Response): void {
+    this.#removeCall(call);
+    this.#recordService();
+    call.complete(response);
   }
 
   #enqueueCall(call: Call): void {
@@ -233,9 +266,12 @@ export class Channel {
     const member = this.member;
     if (!best || !member) return;
     if (this.#writes.first && this.#writes.clientId === 0n && !this.#isRegistering) this.#register(REGISTRATION);
+    const isProbed = group.members.isProbed(member, now);
     for (const queue of this.#queues) {
       if (queue === this.#writes && member !== best) break;
-      for (let call = queue.takeSendable(now); call; call = queue.takeSendable(now)) {
+      while (!isProbed || queue.inFlightCount === 0 || queue === this.#renewals) {
+        const call = queue.takeSendable(now);
+        if (!call) break;
         if (member.featureLevel >= call.minFeatureLevel) {
           call.sendAttempt(member, group, now);
         } else {
@@ -256,7 +292,7 @@ export class Channel {
     if (current && isStalled) members.recordStall(current, now);
     const best = members.selectMember(now);
     if (!best || best === current) return best;
-    if (current && (isStalled || !members.isUsable(current, now))) {
+    if (current && (isStalled || members.isSick(current) || !members.isUsable(current, now))) {
       this.#failoverCount = Math.min(this.#failoverCount + 1, MAX_FAILOVER_COUNT);
       // The streams of grants move too. They must not wait until the connection to a silent member times out.
       this.#retryCalls((call) => call.node !== best && (call.isQueued || call.queue === this.#urgentCalls));
@@ -272,7 +308,9 @@ export class Channel {
     const now = getTime();
     this.#timer = undefined;
     if (now >= this.#nextDeadline) this.#expireCalls(now);
-    if (this.member) {
+    const group = this.router.group;
+    if (this.member && group) {
+      for (let call = this.#renewals.first; call; call = call.next) call.duplicate?.sendIfDue(group, now);
       const lateDelayMs = this.member.getLateDelay() * 2 ** Math.max(0, this.#failoverCount - 2);
       if (this.#queues.some((queue) => queue.getWait(now) > lateDelayMs)) this.member.pingIfSilent(now, lateDelayMs);
     }

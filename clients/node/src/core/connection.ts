@@ -23,6 +23,7 @@ const MAX_HELLO_REPLY_BYTES = 64 << 10;
 const MAX_RESPONSE_BYTES = 1 << 30;
 
 export interface ConnectionListener {
+  onAccepted(): void;
   onHelloReply(reply: HelloReply): void;
   onResponse(response: Response): void;
   onFailure(code: FailureCode, message: string): void;
@@ -56,6 +57,7 @@ export class Connection {
       ? connectTls({ host, port, ...tls.createOptions() }, sendHello)
       : connectTcp(port, host, sendHello);
     this.#socket.setNoDelay(true);
+    this.#socket.once("connect", () => this.#isClosed || listener.onAccepted());
     this.#socket.on("data", (chunk) => this.#readFrames(chunk));
     this.#socket.on("error", (error) => this.#handleError(error));
     this.#socket.on("end", () => this.#handleError(new Error("the node has closed the connection")));

@@ -8,6 +8,8 @@ const CONNECT_STAGGER_MS = 50;
 // For these times, all other members are preferred to one that has stalled, and to a backup that has refused.
 const STALL_DEMOTION_MS = 2000;
 const REFUSAL_DEMOTION_MS = 5000;
+/** Ends a probe that the member may have accepted, and that a slow disk delays. */
+const MAX_PROBE_TIME_MS = 1000;
 /** Keeps a standby connection open, and reveals its silent failure. */
 const STANDBY_PING_DELAY_MS = 10_000;
 
@@ -19,6 +21,8 @@ class Member {
   node: Node | undefined;
   avoidedUntil = 0;
   demotedUntil = 0;
+  /** According to the latest notice of a member that was not sick. */
+  isSick = false;
 
   constructor(name: string) {
     this.name = name;
@@ -28,15 +32,21 @@ class Member {
     return now >= this.avoidedUntil && (this.node?.isResponsive(now) ?? false);
   }
 
+  /** Such a member is used only while no other is usable. */
+  shouldBeLeft(): boolean {
+    return this.isSick || (this.node?.isStopping ?? false);
+  }
+
   /** Returns `now` for a member that is not demoted. */
   getDemotionEnd(now: number): number {
-    return this.node?.isStopping ? Number.MAX_VALUE : Math.max(now, this.demotedUntil);
+    return this.shouldBeLeft() ? Number.MAX_VALUE : Math.max(now, this.demotedUntil);
   }
 }
 
 /** Keeps the newest route of one group, and orders its members by preference. */
 export class MemberSelector {
   refusalCount = 0;
+  hasSpreadStreams = false;
   readonly #pool: Pool;
   #epoch = 0n;
   #view = 0n;
@@ -78,6 +88,16 @@ export class MemberSelector {
     if (member && address) member.node = this.#pool.getNode(address);
   }
 
+  /** Ignores the notices of a sick `sender`, which may be seconds old. */
+  updateSickMembers(sender: Node, { epoch, view, sickNodes }: Route): void {
+    if (epoch !== this.#epoch || view !== this.#view || this.isSick(sender)) return;
+    for (const member of this.#members) member.isSick = sickNodes.includes(member.name);
+  }
+
+  isSick(node: Node): boolean {
+    return this.#findMember(node)?.isSick ?? false;
+  }
+
   listNodes(): Node[] {
     return this.#members.flatMap(({ node }) => node ?? []);
   }
@@ -101,26 +121,46 @@ export class MemberSelector {
     member.avoidedUntil = Math.max(member.avoidedUntil, now + delayMs);
   }
 
-  /** Keeps a connection to the member that would follow `current`, so that a failover needs no handshake. */
-  maintainStandby(current: Node, now: number): void {
-    for (const node of this.listNodes()) {
-      if (node === current || node.isStopping) continue;
-      node.connect(now);
-      node.pingIfSilent(now, STANDBY_PING_DELAY_MS);
-      if (!node.problem) return;
-    }
+  /**
+   * Whether `node` has refused a call since the last result. It then gets one call of each kind at a time, because the
+   * refusal of a whole backlog would take the CPU time that a restarted node needs to load.
+   */
+  isProbed(node: Node, now: number): boolean {
+    const avoidedUntil = this.refusalCount > 0 && this.#findMember(node)?.avoidedUntil;
+    return !!avoidedUntil && now < avoidedUntil + MAX_PROBE_TIME_MS;
   }
 
-  /** Returns the most preferred usable member, and starts to connect to a better one. */
-  selectMember(now: number): Node | undefined {
+  /** Returns the preferred member from the group's request to spread until the streams have moved there. */
+  findSpreadTarget(): Node | undefined {
+    return this.#isSpread && !this.hasSpreadStreams ? this.#members[0]?.node : undefined;
+  }
+
+  findPrimary(): Node | undefined {
+    return this.#members.find(({ name }) => name === this.#primary)?.node;
+  }
+
+  /** Returns the member that would follow `current`, and keeps it connected, so that a failover needs no handshake. */
+  maintainStandby(current: Node, now: number): Node | undefined {
+    for (const node of this.listNodes()) {
+      if (node === current || node.isStopping || this.isSick(node)) continue;
+      node.connect(now);
+      node.pingIfSilent(now, STANDBY_PING_DELAY_MS);
+      if (!node.problem) return node;
+    }
+    return undefined;
+  }
+
+  /** Returns the most preferred usable member other than `excluded`, and starts to connect to a better one. */
+  selectMember(now: number, excluded?: Node): Node | undefined {
     const members = this.#members.some((member) => member.getDemotionEnd(now) > now)
       ? this.#members.toSorted((left, right) => left.getDemotionEnd(now) - right.getDemotionEnd(now))
       : this.#members;
     let mayConnect = true;
     for (const member of members) {
       const node = member.node;
+      if (!node || node === excluded) continue;
       if (member.isUsable(now)) return node;
-      if (node && mayConnect) {
+      if (mayConnect) {
         node.connect(now);
         mayConnect = !node.connection || node.isReady || now - node.connectStartTime >= CONNECT_STAGGER_MS;
       }

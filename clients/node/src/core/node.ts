@@ -16,7 +16,8 @@ const PING_TIMEOUT_MS = 3000;
 /** The least time before a connection to a node that has stopped. */
 const RESTART_DELAY_MS = 1000;
 const UNUSED_TIMEOUT_MS = 60_000;
-const MIN_LATE_DELAY_MS = 20;
+/** Exceeds the usual pause of a healthy node, and its backlog after a failover, which pings would lengthen. */
+const MIN_LATE_DELAY_MS = 40;
 
 export type RequestBody = NonNullable<MessageInitShape<typeof RequestSchema>["body"]>;
 
@@ -60,7 +61,7 @@ export class Node implements ConnectionListener {
   /** Starts to connect, unless the node has a connection or is in its backoff. */
   connect(now: number): void {
     const pool = this.#pool;
-    if (this.connection || now < this.#nextConnectTime || pool.isClosed) return;
+    if (this.connection || now < this.#nextConnectTime || pool.isClosed || !pool.handshakes.allowsAttempt(now)) return;
     const address = parseAddress(this.address);
     if (!address) {
       this.problem = { code: FailureCode.UNAVAILABLE, message: `node ${this.address}: the address is not HOST:PORT` };
@@ -134,6 +135,10 @@ export class Node implements ConnectionListener {
     this.#handlers.clear();
   }
 
+  onAccepted(): void {
+    this.#pool.handshakes.recordAccept(this, getTime());
+  }
+
   onHelloReply({ failure, protocolVersion, clusterId, featureLevel }: HelloReply): void {
     const pool = this.#pool;
     if (failure) {
@@ -148,6 +153,7 @@ export class Node implements ConnectionListener {
       this.onFailure(FailureCode.HANDSHAKE_MISMATCH, message);
     } else {
       pool.clusterId ||= clusterId;
+      pool.handshakes.recordCompletion();
       this.isReady = true;
       this.problem = undefined;
       this.featureLevel = featureLevel;
@@ -164,7 +170,7 @@ export class Node implements ConnectionListener {
       this.isStopping = true;
       this.#scheduleLivenessCheck(0);
     } else {
-      for (const channel of this.#pool.channels.values()) channel.router.onNotice(response);
+      for (const channel of this.#pool.channels.values()) channel.router.onNotice(this, response);
     }
   }
 
@@ -172,6 +178,7 @@ export class Node implements ConnectionListener {
     this.disconnect();
     this.problem = { code, message: `node ${this.address}: ${message}` };
     this.#nextConnectTime = getTime() + computeBackoff(this.#failureCount++, 50, 2000);
+    this.#pool.handshakes.recordFailure(this, getTime());
     this.#notifyChannels();
   }
 
@@ -197,7 +204,9 @@ export class Node implements ConnectionListener {
       if (this.isStopping || this.#getPingAge(now) > STREAM_PING_TIMEOUT_MS) {
         channel.leaveNode(this, now);
       } else if (channel.member === this) {
-        channel.router.group?.members.maintainStandby(this, now);
+        channel.router.maintainStandby(this, now);
+        channel.spreadStreams(now);
+        channel.leaveSickMembers(now);
       }
       hasUsers ||= channel.member === this;
     }

@@ -2,6 +2,7 @@ import { getTime } from "../clock.js";
 import { Latch, waitForPromise } from "../waiting.js";
 import type { Response } from "../wire/wire_pb.js";
 import { Channel } from "./channel.js";
+import { HandshakeBackoff } from "./handshakes.js";
 import { Node, type RequestBody } from "./node.js";
 import type { TlsState } from "./tls.js";
 
@@ -9,6 +10,7 @@ import type { TlsState } from "./tls.js";
 export class Pool {
   readonly endpoints: Node[] = [];
   readonly channels = new Map<string, Channel>();
+  readonly handshakes = new HandshakeBackoff();
   readonly tls: TlsState | undefined;
   readonly accessToken: string;
   clusterId = 0n;

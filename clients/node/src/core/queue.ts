@@ -1,10 +1,9 @@
 import { computeBackoff } from "../waiting.js";
+import { ByteWindow } from "./byte-window.js";
 import type { Call } from "./call.js";
 
 const MIN_WINDOW = 16;
 const MAX_WINDOW = 1024;
-/** Bounds the bytes that a renewal or a ping waits behind on its connection. */
-const MAX_IN_FLIGHT_BYTES = 1 << 20;
 // The time that a member which answers pings gets for a call follows recent long waits, within these limits.
 const MIN_STALL_TIMEOUT_MS = 500;
 const MAX_STALL_TIMEOUT_MS = 30_000;
@@ -19,6 +18,7 @@ export class CallQueue {
   #cursor: Call | undefined;
   #inFlightBytes = 0;
   #window = MAX_WINDOW;
+  readonly #byteWindow = new ByteWindow();
   #pausedUntil = 0;
   #overloadCount = 0;
   /**
@@ -63,7 +63,11 @@ export class CallQueue {
 
   /** Returns the first call without an attempt, if it may be sent now. The caller must send or fail it. */
   takeSendable(now: number): Call | undefined {
-    if (now < this.#pausedUntil || this.inFlightCount >= this.#window || this.#inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+    if (
+      now < this.#pausedUntil ||
+      this.inFlightCount >= this.#window ||
+      this.#inFlightBytes >= this.#byteWindow.getLimit(now)
+    ) {
       return undefined;
     }
     while (this.#cursor?.node) this.#cursor = this.#cursor.next;
@@ -103,7 +107,8 @@ export class CallQueue {
     this.#waitingSince = this.inFlightCount > 0 ? now : Infinity;
   }
 
-  recordResult(): void {
+  recordResult(call: Call, now: number): void {
+    this.#byteWindow.recordResult(now, call.body.length);
     this.#overloadCount = 0;
     this.#window = Math.min(MAX_WINDOW, this.#window + 1);
   }

@@ -1,7 +1,9 @@
+import { getTime } from "../clock.js";
 import { createError, type ViewstampError } from "../errors.js";
 import { FailureCode, type Route } from "../wire/failure_pb.js";
 import { RequestSchema, type Response } from "../wire/wire_pb.js";
 import type { Channel } from "./channel.js";
+import type { Connection } from "./connection.js";
 import { encodeUint64Field } from "./frames.js";
 import { MemberSelector } from "./members.js";
 import type { Node, Problem } from "./node.js";
@@ -16,6 +18,8 @@ export interface Group {
   readonly members: MemberSelector;
   /** Set once the group is known to be deleted or replaced. */
   endError?: ViewstampError;
+  /** The standby connection on which `locate_primary` was sent last. */
+  subscribedConnection?: Connection;
 }
 
 /** Finds the group of a channel's namespace, and notices its replacement. */
@@ -34,8 +38,21 @@ export class Router {
     this.namespace = namespace;
   }
 
-  onNotice({ body }: Response): void {
-    if (body.case === "routeChange") this.offerRoute(body.value);
+  /** Addresses the group once per standby connection, which then reports each new view. */
+  maintainStandby(current: Node, now: number): void {
+    const group = this.group;
+    const standby = group?.members.maintainStandby(current, now);
+    if (!group || !standby?.isReady || standby.connection === group.subscribedConnection) return;
+    group.subscribedConnection = standby.connection;
+    standby.sendRequest({ case: "locatePrimary", value: {} }, (response) => this.onNotice(standby, response), group.id);
+  }
+
+  onNotice(sender: Node, { body }: Response): void {
+    if (body.case === "routeChange" || body.case === "route") this.#onViewReported(sender, body.value);
+    if (body.case === "routeChange" && body.value.groupId === this.group?.id) {
+      this.group.members.updateSickMembers(sender, body.value);
+      this.#channel.leaveSickMembers(getTime());
+    }
     if (body.case === "addressChange") this.group?.members.updateAddress(body.value);
   }
 
@@ -88,5 +105,15 @@ export class Router {
     if (!this.group) return this.#resolver?.describeProblem() ?? "no route is known";
     const messages = this.group.members.listNodes().flatMap((node) => node.problem?.message ?? []);
     return messages.join("; ") || "no member has answered";
+  }
+
+  /** Moves the streams away from a replaced primary, unless that is `sender`. It may be paused or cut off. */
+  #onViewReported(sender: Node, route: Route): void {
+    const members = this.group?.members;
+    const former = members?.findPrimary();
+    this.offerRoute(route);
+    if (!members || !former || former === sender || former === members.findPrimary()) return;
+    members.recordStall(former, getTime());
+    this.#channel.reopenStreams(former);
   }
 }

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file viewstamp/lifecycle.proto.
  */
 export const file_viewstamp_lifecycle: GenFile = /*@__PURE__*/
-  fileDesc("Chl2aWV3c3RhbXAvbGlmZWN5Y2xlLnByb3RvEgl2aWV3c3RhbXAiZwoNSW1wb3J0UmVxdWVzdBInCgprZXlfdmFsdWVzGAEgAygLMhMudmlld3N0YW1wLktleVZhbHVlEi0KCXNoYXJkX3NldBjUAiABKAsyGS52aWV3c3RhbXAuU3RvcmVkU2hhcmRTZXQiVwoRTmFtZXNwYWNlU2V0dGluZ3MSEwoLcXVvdGFfYnl0ZXMYASABKAMSLQoKc2hhcmRfc2V0cxgCIAMoCzIZLnZpZXdzdGFtcC5TdG9yZWRTaGFyZFNldCKiAgoOU3RvcmVkU2hhcmRTZXQSEQoJc2hhcmRfc2V0GAEgASgJEi0KCHNldHRpbmdzGAIgASgLMhsudmlld3N0YW1wLlNoYXJkU2V0U2V0dGluZ3MSEwoLc2hhcmRfY291bnQYAyABKA0SGwoTZm9ybWVyX3NoYXJkX2NvdW50cxgEIAMoDRITCgtoYXNoZXNfa2V5cxgFIAEoCBIxCgd3b3JrZXJzGAYgAygLMiAudmlld3N0YW1wLlN0b3JlZFNoYXJkU2V0LldvcmtlchpUCgZXb3JrZXISEwoLaW5zdGFuY2VfaWQYASABKAkSDQoFdmFsdWUYAiABKAwSDwoHZHJhaW5lZBgDIAEoCBIVCg1waW5uZWRfc2hhcmRzGAQgAygNIqEBCg9BY3RpdmF0ZVJlcXVlc3QSFgoOc3RhcnRfcmV2aXNpb24YASABKAMSGgoSZ3JhbnRfZGVsYXlfbWlsbGlzGAIgASgDEhMKC3F1b3RhX2J5dGVzGAMgASgDEhkKEWxvY2tfZGVsYXlfbWlsbGlzGAQgASgDEioKCWxvY2tfd2FpdBgtIAEoCzIXLnZpZXdzdGFtcC5Mb2NrV2FpdEluZm8i6QEKDExvY2tXYWl0SW5mbxIsCgVzdGF0ZRgBIAEoDjIdLnZpZXdzdGFtcC5Mb2NrV2FpdEluZm8uU3RhdGUSEwoLd2FpdF9taWxsaXMYAiABKAMSGAoQa25vd25fdHRsX21pbGxpcxgDIAEoAxIRCgluYW1lc3BhY2UYBCABKAkSEAoIZ3JvdXBfaWQYBSABKAQSDwoHdmVyc2lvbhgGIAEoAxIYChByZW1haW5pbmdfbWlsbGlzGAcgASgDIiwKBVN0YXRlEggKBE5PTkUQABIMCghVTlNUQVRFRBABEgsKB1JVTk5JTkcQAiJFChFMb2NrV2FpdFN0YXRlbWVudBITCgt3YWl0X21pbGxpcxgBIAEoAxIbChNvdmVycmlkZXNfa25vd25fdHRsGAIgASgIImgKElNldExvY2tXYWl0UmVxdWVzdBIvCglzdGF0ZW1lbnQYASABKAsyHC52aWV3c3RhbXAuTG9ja1dhaXRTdGF0ZW1lbnQSEAoIZ3JvdXBfaWQYAiABKAQSDwoHdmVyc2lvbhgDIAEoAyImCg9TZXRRdW90YVJlcXVlc3QSEwoLcXVvdGFfYnl0ZXMYASABKAMimQUKDU5hbWVzcGFjZUluZm8SNQoJbGlmZWN5Y2xlGAEgASgOMiIudmlld3N0YW1wLk5hbWVzcGFjZUluZm8uTGlmZWN5Y2xlEhAKCHJldmlzaW9uGAIgASgDEhgKEGNvbXBhY3RfcmV2aXNpb24YAyABKAMSEQoJa2V5X2NvdW50GAQgASgDEhQKDHN0b3JlZF9ieXRlcxgFIAEoAxITCgtxdW90YV9ieXRlcxgGIAEoAxIVCg1zZXNzaW9uX2NvdW50GAcgASgDEiAKGGxvbmdlc3RfZ3JhbnRfdHRsX21pbGxpcxgIIAEoAxISCgpzaGFyZF9zZXRzGAkgAygJEjAKDHNoYXJkX3RvdGFscxhQIAEoCzIaLnZpZXdzdGFtcC5TaGFyZFNldFN1bW1hcnkSNQoQc2hhcmRfc3RhdGlzdGljcxiEAiABKAsyGi52aWV3c3RhbXAuU2hhcmRTdGF0aXN0aWNzEhUKDWZlYXR1cmVfbGV2ZWwYKCABKA0SGAoQc2V0dGluZ3NfdmVyc2lvbhhBIAEoBBIaChJsb25nZXN0X3R0bF9taWxsaXMYNyABKAMSKgoJbG9ja193YWl0GC0gASgLMhcudmlld3N0YW1wLkxvY2tXYWl0SW5mbxIeChZsb25nZXN0X2tleV90dGxfbWlsbGlzGC4gASgDEigKG2xvbmdlc3RfZWxlY3Rpb25fdHRsX21pbGxpcxgvIAEoA0gAiAEBEhAKCGdyb3VwX2lkGDAgASgEIjAKCUxpZmVjeWNsZRILCgdDUkVBVEVEEAASCgoGQUNUSVZFEAESCgoGU0VBTEVEEAJCHgocX2xvbmdlc3RfZWxlY3Rpb25fdHRsX21pbGxpc0oECDgQOUoECDkQOkJKChVpby52aWV3c3RhbXAucHJvdG9jb2xCDkxpZmVjeWNsZVByb3RvUAFaH3ZpZXdzdGFtcC5pby92aWV3c3RhbXAvcHJvdG9jb2xiBnByb3RvMw", [file_viewstamp_keys, file_viewstamp_shards]);
+  fileDesc("Chl2aWV3c3RhbXAvbGlmZWN5Y2xlLnByb3RvEgl2aWV3c3RhbXAixwEKDUltcG9ydFJlcXVlc3QSJwoKa2V5X3ZhbHVlcxgBIAMoCzITLnZpZXdzdGFtcC5LZXlWYWx1ZRItCglzaGFyZF9zZXQY1AIgASgLMhkudmlld3N0YW1wLlN0b3JlZFNoYXJkU2V0EhgKD3NlcXVlbmNlX251bWJlchjNAyABKAQSFQoMZGVsZXRlZF9rZXlzGM4DIAMoDBItCghzZXNzaW9ucxjPAyADKAsyGi52aWV3c3RhbXAuSW1wb3J0ZWRTZXNzaW9uIjkKD0ltcG9ydGVkU2Vzc2lvbhISCgpzZXNzaW9uX2lkGAEgASgDEhIKCnR0bF9taWxsaXMYAiABKAMikgEKEU5hbWVzcGFjZVNldHRpbmdzEhMKC3F1b3RhX2J5dGVzGAEgASgDEi0KCnNoYXJkX3NldHMYAiADKAsyGS52aWV3c3RhbXAuU3RvcmVkU2hhcmRTZXQSOQoNY29uZmlndXJhdGlvbhjMAyABKAsyIS52aWV3c3RhbXAuTmFtZXNwYWNlQ29uZmlndXJhdGlvbiKkBAoWTmFtZXNwYWNlQ29uZmlndXJhdGlvbhIbCg5oaXN0b3J5X21pbGxpcxgBIAEoA0gAiAEBEkAKD3JlcXVpcmVkX2xhYmVscxgCIAEoCzInLnZpZXdzdGFtcC5OYW1lc3BhY2VDb25maWd1cmF0aW9uLk5hbWVzEhkKDHByaW1hcnlfem9uZRgDIAEoCUgBiAEBEj0KDGNob3Nlbl9ub2RlcxgEIAEoCzInLnZpZXdzdGFtcC5OYW1lc3BhY2VDb25maWd1cmF0aW9uLk5hbWVzEh8KEXJlYWRfbGVhc2VfbWlsbGlzGJoDIAEoA0gCiAEBEh8KEXdyaXRlc19wZXJfc2Vjb25kGKQDIAEoA0gDiAEBEh4KEHJlYWRzX3Blcl9zZWNvbmQYpQMgASgDSASIAQESIAoSd2F0Y2hlc19wZXJfY2xpZW50GKYDIAEoA0gFiAEBEiEKE3Nlc3Npb25zX3Blcl9jbGllbnQYpwMgASgDSAaIAQEaFgoFTmFtZXMSDQoFbmFtZXMYASADKAlCEQoPX2hpc3RvcnlfbWlsbGlzQg8KDV9wcmltYXJ5X3pvbmVCFAoSX3JlYWRfbGVhc2VfbWlsbGlzQhQKEl93cml0ZXNfcGVyX3NlY29uZEITChFfcmVhZHNfcGVyX3NlY29uZEIVChNfd2F0Y2hlc19wZXJfY2xpZW50QhYKFF9zZXNzaW9uc19wZXJfY2xpZW50IqICCg5TdG9yZWRTaGFyZFNldBIRCglzaGFyZF9zZXQYASABKAkSLQoIc2V0dGluZ3MYAiABKAsyGy52aWV3c3RhbXAuU2hhcmRTZXRTZXR0aW5ncxITCgtzaGFyZF9jb3VudBgDIAEoDRIbChNmb3JtZXJfc2hhcmRfY291bnRzGAQgAygNEhMKC2hhc2hlc19rZXlzGAUgASgIEjEKB3dvcmtlcnMYBiADKAsyIC52aWV3c3RhbXAuU3RvcmVkU2hhcmRTZXQuV29ya2VyGlQKBldvcmtlchITCgtpbnN0YW5jZV9pZBgBIAEoCRINCgV2YWx1ZRgCIAEoDBIPCgdkcmFpbmVkGAMgASgIEhUKDXBpbm5lZF9zaGFyZHMYBCADKA0i3AEKD0FjdGl2YXRlUmVxdWVzdBIWCg5zdGFydF9yZXZpc2lvbhgBIAEoAxIaChJncmFudF9kZWxheV9taWxsaXMYAiABKAMSEwoLcXVvdGFfYnl0ZXMYAyABKAMSGQoRbG9ja19kZWxheV9taWxsaXMYBCABKAMSKgoJbG9ja193YWl0GC0gASgLMhcudmlld3N0YW1wLkxvY2tXYWl0SW5mbxI5Cg1jb25maWd1cmF0aW9uGMwDIAEoCzIhLnZpZXdzdGFtcC5OYW1lc3BhY2VDb25maWd1cmF0aW9uIukBCgxMb2NrV2FpdEluZm8SLAoFc3RhdGUYASABKA4yHS52aWV3c3RhbXAuTG9ja1dhaXRJbmZvLlN0YXRlEhMKC3dhaXRfbWlsbGlzGAIgASgDEhgKEGtub3duX3R0bF9taWxsaXMYAyABKAMSEQoJbmFtZXNwYWNlGAQgASgJEhAKCGdyb3VwX2lkGAUgASgEEg8KB3ZlcnNpb24YBiABKAMSGAoQcmVtYWluaW5nX21pbGxpcxgHIAEoAyIsCgVTdGF0ZRIICgROT05FEAASDAoIVU5TVEFURUQQARILCgdSVU5OSU5HEAIiRQoRTG9ja1dhaXRTdGF0ZW1lbnQSEwoLd2FpdF9taWxsaXMYASABKAMSGwoTb3ZlcnJpZGVzX2tub3duX3R0bBgCIAEoCCJoChJTZXRMb2NrV2FpdFJlcXVlc3QSLwoJc3RhdGVtZW50GAEgASgLMhwudmlld3N0YW1wLkxvY2tXYWl0U3RhdGVtZW50EhAKCGdyb3VwX2lkGAIgASgEEg8KB3ZlcnNpb24YAyABKAMiJgoPU2V0UXVvdGFSZXF1ZXN0EhMKC3F1b3RhX2J5dGVzGAEgASgDItQFCg1OYW1lc3BhY2VJbmZvEjUKCWxpZmVjeWNsZRgBIAEoDjIiLnZpZXdzdGFtcC5OYW1lc3BhY2VJbmZvLkxpZmVjeWNsZRIQCghyZXZpc2lvbhgCIAEoAxIYChBjb21wYWN0X3JldmlzaW9uGAMgASgDEhEKCWtleV9jb3VudBgEIAEoAxIUCgxzdG9yZWRfYnl0ZXMYBSABKAMSEwoLcXVvdGFfYnl0ZXMYBiABKAMSFQoNc2Vzc2lvbl9jb3VudBgHIAEoAxIgChhsb25nZXN0X2dyYW50X3R0bF9taWxsaXMYCCABKAMSEgoKc2hhcmRfc2V0cxgJIAMoCRIwCgxzaGFyZF90b3RhbHMYUCABKAsyGi52aWV3c3RhbXAuU2hhcmRTZXRTdW1tYXJ5EjUKEHNoYXJkX3N0YXRpc3RpY3MYhAIgASgLMhoudmlld3N0YW1wLlNoYXJkU3RhdGlzdGljcxIVCg1mZWF0dXJlX2xldmVsGCggASgNEhgKEHNldHRpbmdzX3ZlcnNpb24YQSABKAQSGgoSbG9uZ2VzdF90dGxfbWlsbGlzGDcgASgDEioKCWxvY2tfd2FpdBgtIAEoCzIXLnZpZXdzdGFtcC5Mb2NrV2FpdEluZm8SHgoWbG9uZ2VzdF9rZXlfdHRsX21pbGxpcxguIAEoAxIoChtsb25nZXN0X2VsZWN0aW9uX3R0bF9taWxsaXMYLyABKANIAIgBARIQCghncm91cF9pZBgwIAEoBBI5Cg1jb25maWd1cmF0aW9uGMwDIAEoCzIhLnZpZXdzdGFtcC5OYW1lc3BhY2VDb25maWd1cmF0aW9uIjAKCUxpZmVjeWNsZRILCgdDUkVBVEVEEAASCgoGQUNUSVZFEAESCgoGU0VBTEVEEAJCHgocX2xvbmdlc3RfZWxlY3Rpb25fdHRsX21pbGxpc0oECDgQOUoECDkQOkJKChVpby52aWV3c3RhbXAucHJvdG9jb2xCDkxpZmVjeWNsZVByb3RvUAFaH3ZpZXdzdGFtcC5pby92aWV3c3RhbXAvcHJvdG9jb2xiBnByb3RvMw", [file_viewstamp_keys, file_viewstamp_shards]);
 
 /**
  * @generated from message viewstamp.ImportRequest
@@ -29,6 +29,21 @@ export type ImportRequest = Message<"viewstamp.ImportRequest"> & {
    * @generated from field: viewstamp.StoredShardSet shard_set = 340;
    */
   shardSet?: StoredShardSet | undefined;
+
+  /**
+   * @generated from field: uint64 sequence_number = 461;
+   */
+  sequenceNumber: bigint;
+
+  /**
+   * @generated from field: repeated bytes deleted_keys = 462;
+   */
+  deletedKeys: Uint8Array[];
+
+  /**
+   * @generated from field: repeated viewstamp.ImportedSession sessions = 463;
+   */
+  sessions: ImportedSession[];
 };
 
 /**
@@ -37,6 +52,28 @@ export type ImportRequest = Message<"viewstamp.ImportRequest"> & {
  */
 export const ImportRequestSchema: GenMessage<ImportRequest> = /*@__PURE__*/
   messageDesc(file_viewstamp_lifecycle, 0);
+
+/**
+ * @generated from message viewstamp.ImportedSession
+ */
+export type ImportedSession = Message<"viewstamp.ImportedSession"> & {
+  /**
+   * @generated from field: int64 session_id = 1;
+   */
+  sessionId: bigint;
+
+  /**
+   * @generated from field: int64 ttl_millis = 2;
+   */
+  ttlMillis: bigint;
+};
+
+/**
+ * Describes the message viewstamp.ImportedSession.
+ * Use `create(ImportedSessionSchema)` to create a new message.
+ */
+export const ImportedSessionSchema: GenMessage<ImportedSession> = /*@__PURE__*/
+  messageDesc(file_viewstamp_lifecycle, 1);
 
 /**
  * @generated from message viewstamp.NamespaceSettings
@@ -51,6 +88,11 @@ export type NamespaceSettings = Message<"viewstamp.NamespaceSettings"> & {
    * @generated from field: repeated viewstamp.StoredShardSet shard_sets = 2;
    */
   shardSets: StoredShardSet[];
+
+  /**
+   * @generated from field: viewstamp.NamespaceConfiguration configuration = 460;
+   */
+  configuration?: NamespaceConfiguration | undefined;
 };
 
 /**
@@ -58,7 +100,81 @@ export type NamespaceSettings = Message<"viewstamp.NamespaceSettings"> & {
  * Use `create(NamespaceSettingsSchema)` to create a new message.
  */
 export const NamespaceSettingsSchema: GenMessage<NamespaceSettings> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 1);
+  messageDesc(file_viewstamp_lifecycle, 2);
+
+/**
+ * @generated from message viewstamp.NamespaceConfiguration
+ */
+export type NamespaceConfiguration = Message<"viewstamp.NamespaceConfiguration"> & {
+  /**
+   * @generated from field: optional int64 history_millis = 1;
+   */
+  historyMillis?: bigint | undefined;
+
+  /**
+   * @generated from field: viewstamp.NamespaceConfiguration.Names required_labels = 2;
+   */
+  requiredLabels?: NamespaceConfiguration_Names | undefined;
+
+  /**
+   * @generated from field: optional string primary_zone = 3;
+   */
+  primaryZone?: string | undefined;
+
+  /**
+   * @generated from field: viewstamp.NamespaceConfiguration.Names chosen_nodes = 4;
+   */
+  chosenNodes?: NamespaceConfiguration_Names | undefined;
+
+  /**
+   * @generated from field: optional int64 read_lease_millis = 410;
+   */
+  readLeaseMillis?: bigint | undefined;
+
+  /**
+   * @generated from field: optional int64 writes_per_second = 420;
+   */
+  writesPerSecond?: bigint | undefined;
+
+  /**
+   * @generated from field: optional int64 reads_per_second = 421;
+   */
+  readsPerSecond?: bigint | undefined;
+
+  /**
+   * @generated from field: optional int64 watches_per_client = 422;
+   */
+  watchesPerClient?: bigint | undefined;
+
+  /**
+   * @generated from field: optional int64 sessions_per_client = 423;
+   */
+  sessionsPerClient?: bigint | undefined;
+};
+
+/**
+ * Describes the message viewstamp.NamespaceConfiguration.
+ * Use `create(NamespaceConfigurationSchema)` to create a new message.
+ */
+export const NamespaceConfigurationSchema: GenMessage<NamespaceConfiguration> = /*@__PURE__*/
+  messageDesc(file_viewstamp_lifecycle, 3);
+
+/**
+ * @generated from message viewstamp.NamespaceConfiguration.Names
+ */
+export type NamespaceConfiguration_Names = Message<"viewstamp.NamespaceConfiguration.Names"> & {
+  /**
+   * @generated from field: repeated string names = 1;
+   */
+  names: string[];
+};
+
+/**
+ * Describes the message viewstamp.NamespaceConfiguration.Names.
+ * Use `create(NamespaceConfiguration_NamesSchema)` to create a new message.
+ */
+export const NamespaceConfiguration_NamesSchema: GenMessage<NamespaceConfiguration_Names> = /*@__PURE__*/
+  messageDesc(file_viewstamp_lifecycle, 3, 0);
 
 /**
  * @generated from message viewstamp.StoredShardSet
@@ -100,7 +216,7 @@ export type StoredShardSet = Message<"viewstamp.StoredShardSet"> & {
  * Use `create(StoredShardSetSchema)` to create a new message.
  */
 export const StoredShardSetSchema: GenMessage<StoredShardSet> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 2);
+  messageDesc(file_viewstamp_lifecycle, 4);
 
 /**
  * @generated from message viewstamp.StoredShardSet.Worker
@@ -132,7 +248,7 @@ export type StoredShardSet_Worker = Message<"viewstamp.StoredShardSet.Worker"> &
  * Use `create(StoredShardSet_WorkerSchema)` to create a new message.
  */
 export const StoredShardSet_WorkerSchema: GenMessage<StoredShardSet_Worker> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 2, 0);
+  messageDesc(file_viewstamp_lifecycle, 4, 0);
 
 /**
  * @generated from message viewstamp.ActivateRequest
@@ -162,6 +278,11 @@ export type ActivateRequest = Message<"viewstamp.ActivateRequest"> & {
    * @generated from field: viewstamp.LockWaitInfo lock_wait = 45;
    */
   lockWait?: LockWaitInfo | undefined;
+
+  /**
+   * @generated from field: viewstamp.NamespaceConfiguration configuration = 460;
+   */
+  configuration?: NamespaceConfiguration | undefined;
 };
 
 /**
@@ -169,7 +290,7 @@ export type ActivateRequest = Message<"viewstamp.ActivateRequest"> & {
  * Use `create(ActivateRequestSchema)` to create a new message.
  */
 export const ActivateRequestSchema: GenMessage<ActivateRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 3);
+  messageDesc(file_viewstamp_lifecycle, 5);
 
 /**
  * @generated from message viewstamp.LockWaitInfo
@@ -216,7 +337,7 @@ export type LockWaitInfo = Message<"viewstamp.LockWaitInfo"> & {
  * Use `create(LockWaitInfoSchema)` to create a new message.
  */
 export const LockWaitInfoSchema: GenMessage<LockWaitInfo> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 4);
+  messageDesc(file_viewstamp_lifecycle, 6);
 
 /**
  * @generated from enum viewstamp.LockWaitInfo.State
@@ -242,7 +363,7 @@ export enum LockWaitInfo_State {
  * Describes the enum viewstamp.LockWaitInfo.State.
  */
 export const LockWaitInfo_StateSchema: GenEnum<LockWaitInfo_State> = /*@__PURE__*/
-  enumDesc(file_viewstamp_lifecycle, 4, 0);
+  enumDesc(file_viewstamp_lifecycle, 6, 0);
 
 /**
  * @generated from message viewstamp.LockWaitStatement
@@ -264,7 +385,7 @@ export type LockWaitStatement = Message<"viewstamp.LockWaitStatement"> & {
  * Use `create(LockWaitStatementSchema)` to create a new message.
  */
 export const LockWaitStatementSchema: GenMessage<LockWaitStatement> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 5);
+  messageDesc(file_viewstamp_lifecycle, 7);
 
 /**
  * @generated from message viewstamp.SetLockWaitRequest
@@ -291,7 +412,7 @@ export type SetLockWaitRequest = Message<"viewstamp.SetLockWaitRequest"> & {
  * Use `create(SetLockWaitRequestSchema)` to create a new message.
  */
 export const SetLockWaitRequestSchema: GenMessage<SetLockWaitRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 6);
+  messageDesc(file_viewstamp_lifecycle, 8);
 
 /**
  * @generated from message viewstamp.SetQuotaRequest
@@ -308,7 +429,7 @@ export type SetQuotaRequest = Message<"viewstamp.SetQuotaRequest"> & {
  * Use `create(SetQuotaRequestSchema)` to create a new message.
  */
 export const SetQuotaRequestSchema: GenMessage<SetQuotaRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 7);
+  messageDesc(file_viewstamp_lifecycle, 9);
 
 /**
  * @generated from message viewstamp.NamespaceInfo
@@ -403,6 +524,11 @@ export type NamespaceInfo = Message<"viewstamp.NamespaceInfo"> & {
    * @generated from field: uint64 group_id = 48;
    */
   groupId: bigint;
+
+  /**
+   * @generated from field: viewstamp.NamespaceConfiguration configuration = 460;
+   */
+  configuration?: NamespaceConfiguration | undefined;
 };
 
 /**
@@ -410,7 +536,7 @@ export type NamespaceInfo = Message<"viewstamp.NamespaceInfo"> & {
  * Use `create(NamespaceInfoSchema)` to create a new message.
  */
 export const NamespaceInfoSchema: GenMessage<NamespaceInfo> = /*@__PURE__*/
-  messageDesc(file_viewstamp_lifecycle, 8);
+  messageDesc(file_viewstamp_lifecycle, 10);
 
 /**
  * @generated from enum viewstamp.NamespaceInfo.Lifecycle
@@ -436,5 +562,5 @@ export enum NamespaceInfo_Lifecycle {
  * Describes the enum viewstamp.NamespaceInfo.Lifecycle.
  */
 export const NamespaceInfo_LifecycleSchema: GenEnum<NamespaceInfo_Lifecycle> = /*@__PURE__*/
-  enumDesc(file_viewstamp_lifecycle, 8, 0);
+  enumDesc(file_viewstamp_lifecycle, 10, 0);
 

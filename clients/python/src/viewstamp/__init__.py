@@ -6,6 +6,7 @@ from viewstamp.blocking.leadership import Leadership
 from viewstamp.blocking.membership import ShardMembership
 from viewstamp.blocking.session import Session
 from viewstamp.blocking.streams import LeaderObservation, ShardSetObservation, Watch
+from viewstamp.blocking.worker import OwnedShard
 from viewstamp.errors import (
     CompactedError,
     FencedError,
@@ -46,6 +47,7 @@ __all__ = [
     "NotAppliedError",
     "Operation",
     "OutcomeUnknownError",
+    "OwnedShard",
     "Page",
     "PermissionDeniedError",
     "QuotaExceededError",

@@ -47,6 +47,9 @@ class LossReason(enum.Enum):
     SESSION_ENDED = "session_ended"
     """The session expired or was revoked, or its namespace was deleted or replaced."""
 
+    def __str__(self) -> str:
+        return self.value
+
     def is_handoff(self) -> bool:
         """Returns True if the holder gives the grant up itself, so that no successor exists yet."""
         return self in (LossReason.RESIGNED, LossReason.RELEASE_REQUESTED)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import socket
-from pathlib import Path
 
 from viewstamp import _proto as proto
 from viewstamp._core.nodes import logger
@@ -126,5 +125,6 @@ class AgentRegistrar:
 
 
 def _create_hello() -> str:
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    with open("/proc/sys/kernel/random/boot_id", encoding="ascii") as file:
+        boot_id = file.read().strip()
     return f"hello 1 {boot_id} {os.readlink('/proc/self/ns/pid')} {os.getpid()}\n"

@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import Callable
 
 from viewstamp import _proto as proto
+from viewstamp._core import clock
+from viewstamp._core.byte_window import ByteWindow
 from viewstamp._core.nodes import Node, compute_backoff
 from viewstamp.errors import ViewstampError
 
@@ -16,9 +18,6 @@ _MAX_WINDOW = 1024
 _MIN_STALL_SECONDS = 0.5
 _MAX_STALL_SECONDS = 30
 _STALL_MEMORY_SECONDS = 30
-
-# Bounds the bytes that a renewal or a ping waits behind on its connection.
-_MAX_IN_FLIGHT_BYTES = 1 << 20
 
 
 class Call:
@@ -39,6 +38,13 @@ class Call:
         self.attempt_id = 0
         # An earlier attempt of this write may have executed.
         self.is_unresolved = False
+
+    def update_timeout(self, now: float) -> None:
+        self.request.timeout_millis = (
+            0
+            if self.deadline == math.inf
+            else max(1, min(int((self.deadline - now) * 1000), 2**31 - 1))
+        )
 
     def is_abandoned(self) -> bool:
         return False
@@ -107,12 +113,15 @@ class CallQueue:
     def __init__(self) -> None:
         self.calls: dict[Call, None] = {}
         self.in_flight_count = 0
-        # Since when the current member has owed this queue a response.
-        self.waiting_since = math.inf
+        # Since when the current member has owed this queue a response. The wait continues across
+        # abandoned calls, but it excludes the time without an attempt in flight.
+        self._waiting_since = math.inf
+        self._idle_since = 0.0
         # May still contain calls that have been removed.
         self._unsent: deque[Call] = deque()
         self._in_flight_bytes = 0
         self._window = _MAX_WINDOW
+        self._byte_window = ByteWindow()
         self._paused_until = 0.0
         self._overload_count = 0
         self._stall_seconds = _MIN_STALL_SECONDS
@@ -138,10 +147,12 @@ class CallQueue:
                 self._unsent.popleft()
             elif call.is_abandoned():
                 self.remove_call(call)
-            elif self._has_capacity(call):
+            elif self._has_capacity(call, now):
+                if not self.in_flight_count:
+                    self._waiting_since += max(0, now - self._idle_since)
                 self.in_flight_count += 1
                 self._in_flight_bytes += call.size
-                self.waiting_since = min(self.waiting_since, now)
+                self._waiting_since = min(self._waiting_since, now)
                 return self._unsent.popleft()
             else:
                 break
@@ -150,23 +161,29 @@ class CallQueue:
     def record_attempt_end(self, call: Call) -> None:
         self.in_flight_count -= 1
         self._in_flight_bytes -= call.size
+        if not self.in_flight_count:
+            self._idle_since = clock.get_time()
+
+    def get_wait_seconds(self, now: float) -> float:
+        return now - self._waiting_since if self.in_flight_count else 0
 
     def is_stalled(self, now: float) -> bool:
         """Returns True if the current member has answered no call of this queue for too long."""
-        return now - self.waiting_since > self._get_stall_seconds(now)
+        return self.get_wait_seconds(now) > self._get_stall_seconds(now)
 
     def restart_wait(self, now: float) -> None:
         """Ends the wait at a response or a move. After a long wait, the next may be longer."""
         # A pause of this process at most doubles the time.
         wait_seconds = min(
-            now - self.waiting_since, self._get_stall_seconds(now), _MAX_STALL_SECONDS / 2
+            now - self._waiting_since, self._get_stall_seconds(now), _MAX_STALL_SECONDS / 2
         )
         if wait_seconds > _MIN_STALL_SECONDS / 2:
             self._stall_seconds = max(2 * wait_seconds, self._get_stall_seconds(now) / 2)
             self._stall_expiry = now + _STALL_MEMORY_SECONDS
-        self.waiting_since = now if self.in_flight_count else math.inf
+        self._waiting_since = now if self.in_flight_count else math.inf
 
-    def record_result(self) -> None:
+    def record_result(self, call: Call, now: float) -> None:
+        self._byte_window.record_result(now, call.size)
         self._overload_count = 0
         if self._window < _MAX_WINDOW:
             self._window += 1
@@ -182,5 +199,7 @@ class CallQueue:
     def _get_stall_seconds(self, now: float) -> float:
         return self._stall_seconds if now < self._stall_expiry else _MIN_STALL_SECONDS
 
-    def _has_capacity(self, call: Call) -> bool:
-        return self.in_flight_count < self._window and self._in_flight_bytes < _MAX_IN_FLIGHT_BYTES
+    def _has_capacity(self, call: Call, now: float) -> bool:
+        return self.in_flight_count < self._window and self._byte_window.has_capacity(
+            now, self._in_flight_bytes
+        )

@@ -9,6 +9,7 @@ from functools import partial
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.calls import Call, CallQueue, UnaryCall
+from viewstamp._core.duplicate import Duplicate
 from viewstamp._core.members import MemberSelector
 from viewstamp._core.nodes import Node, NodePool
 from viewstamp._core.resolver import Resolver
@@ -72,6 +73,8 @@ class Channel:
         self._reads = CallQueue()
         self._queues = (self._renewals, self._urgent_calls, self._writes, self._reads)
         self._established_streams: dict[Call, None] = {}
+        # One per renewal.
+        self._duplicates: dict[Call, Duplicate] = {}
         self._selector: MemberSelector | None = None
         self._resolver: Resolver | None = None
         self._retired_group_id = 0
@@ -97,7 +100,10 @@ class Channel:
             )
         if call.group_id not in (0, self.group_id):
             raise create_error(proto.NAMESPACE_NOT_FOUND, self._describe_group_end())
-        self._get_queue(call).add_call(call)
+        queue = self._get_queue(call)
+        queue.add_call(call)
+        if queue is self._renewals:
+            self._duplicates[call] = Duplicate(call, clock.get_time(), self._on_duplicate_result)
         self._next_deadline = min(self._next_deadline, call.deadline)
         self._schedule_send()
 
@@ -105,6 +111,8 @@ class Channel:
         """Removes `call`, if it is unfinished, without reporting to it."""
         self._end_attempt(call)
         self._established_streams.pop(call, None)
+        if (duplicate := self._duplicates.pop(call, None)) is not None:
+            duplicate.end_attempt()
         queue = self._get_queue(call)
         if call in queue.calls:
             queue.remove_call(call)
@@ -131,9 +139,12 @@ class Channel:
             self._resolver.on_node_changed(node)
         self._schedule_send()
 
-    def on_notice(self, response: proto.Response) -> None:
+    def on_notice(self, sender: Node, response: proto.Response) -> None:
         if response.HasField("route_change"):
-            self._offer_route(response.route_change)
+            self._on_view_reported(sender, response.route_change)
+            if self._selector is not None and response.route_change.group_id == self.group_id:
+                self._selector.update_sick_members(sender, response.route_change)
+                self._leave_sick_members(self._selector, clock.get_time())
         elif response.HasField("address_change") and self._selector is not None:
             self._selector.update_address(response.address_change)
 
@@ -144,15 +155,44 @@ class Channel:
         if self._selector is None or node not in self._selector.members:
             return
         member = self._select_member(now)
-        if member is not None and member is not node and not member.is_stopping:
-            self._retry_calls(
-                call for call in self._list_calls() if call.node is node and call.is_stream
-            )
+        if member is not None and member is not node and not self._selector.should_leave(member):
+            self._reopen_streams(node)
         self._schedule_send()
 
     def maintain_standby(self, node: Node, now: float) -> None:
-        if self._selector is not None and node is self._member:
-            self._selector.maintain_standby(node, now)
+        """Addresses the group once per standby connection, which then reports each new view."""
+        selector = self._selector
+        if selector is None or node is not self._member:
+            return
+        standby = selector.maintain_standby(node, now)
+        self._spread_streams(selector, now)
+        self._leave_sick_members(selector, now)
+        if standby is None or not standby.is_ready:
+            return
+
+        def on_response(response: proto.Response) -> None:
+            standby.forget_request(response.id)
+            self._on_view_reported(standby, response.route)
+
+        if selector.subscription != (standby, standby.connect_start_time):
+            selector.subscription = (standby, standby.connect_start_time)
+            request = proto.Request(group_id=self.group_id, locate_primary=proto.Empty())
+            standby.send_request(request, on_response)
+
+    def _leave_sick_members(self, selector: MemberSelector, now: float) -> None:
+        """Also runs periodically, because no other member may be connected at the notice."""
+        for node in selector.sick_members:
+            self.leave_node(node, now)
+
+    def _spread_streams(self, selector: MemberSelector, now: float) -> None:
+        """A client without calls, such as a router, would otherwise stay at the primary."""
+        target = selector.find_spread_target()
+        if target is not None and self._select_member(now) is target:
+            selector.has_spread_streams = True
+            self._retry_calls(
+                [call for call in self._established_streams if call.node is not target]
+            )
+            self._schedule_send()
 
     # Sending
 
@@ -192,8 +232,11 @@ class Channel:
         if self._writes.calls and not self._writes.client_id and self._registration is None:
             command = proto.Command(register_client=proto.Empty())
             self._start_registration(proto.Request(write=proto.Write(command=command)))
+        is_probed = self._selector is not None and self._selector.is_probed(member, now)
         for queue in self._queues:
-            while (call := queue.take_sendable(now)) is not None:
+            while not (is_probed and queue.in_flight_count and queue is not self._renewals):
+                if (call := queue.take_sendable(now)) is None:
+                    break
                 request = call.request
                 if (
                     member.feature_level < _KEY_HASHING_LEVEL
@@ -202,11 +245,7 @@ class Channel:
                     self._refuse_key_hashing(call, member)
                     continue
                 request.group_id = self.group_id
-                request.timeout_millis = (
-                    0
-                    if call.deadline == math.inf
-                    else max(1, min(int((call.deadline - now) * 1000), 2**31 - 1))
-                )
+                call.update_timeout(now)
                 call.node = member
                 call.attempt_id = member.send_request(
                     request, partial(self._on_response, queue, call, member)
@@ -232,7 +271,9 @@ class Channel:
         self._writes.is_held = False
         if best is None or best is current:
             return best
-        if current is not None and (is_stalled or not selector.is_usable(current, now)):
+        if current is not None and (
+            is_stalled or current in selector.sick_members or not selector.is_usable(current, now)
+        ):
             self._failover_count = min(self._failover_count + 1, _MAX_FAILOVER_COUNT)
             # The grants must not wait until the connection to a silent member times out.
             self._retry_calls(
@@ -255,9 +296,11 @@ class Channel:
         now = clock.get_time()
         if now >= self._next_deadline:
             self._expire_calls(now)
-        if self._member is not None:
+        if self._member is not None and self._selector is not None:
+            for duplicate in self._duplicates.values():
+                duplicate.send_if_due(self._selector, now)
             late_seconds = self._member.get_late_seconds() * (1 << max(0, self._failover_count - 2))
-            if any(now - queue.waiting_since > late_seconds for queue in self._queues):
+            if any(queue.get_wait_seconds(now) > late_seconds for queue in self._queues):
                 self._member.ping_if_silent(now, late_seconds)
         self._send_calls()
 
@@ -276,7 +319,7 @@ class Channel:
     def _on_response(
         self, queue: CallQueue, call: Call, member: Node, response: proto.Response
     ) -> None:
-        is_failure = response.HasField("failure")
+        is_failure, now = response.HasField("failure"), clock.get_time()
         if call.is_stream and call in self._established_streams:
             if not is_failure:
                 call.handle_response(response)
@@ -287,7 +330,7 @@ class Channel:
         else:
             self._failover_count = 0
             queue.record_attempt_end(call)
-            queue.restart_wait(clock.get_time())
+            queue.restart_wait(now)
             if is_failure or not call.is_stream:
                 member.forget_request(call.attempt_id)
                 call.node = None
@@ -296,12 +339,17 @@ class Channel:
             self._handle_failure(queue, call, member, response.failure)
             return
         queue.remove_call(call)
-        queue.record_result()
+        queue.record_result(call, now)
         self._record_service()
         call.group_id = self.group_id
         if call.is_stream:
             call.deadline = math.inf
             self._established_streams[call] = None
+        call.handle_response(response)
+
+    def _on_duplicate_result(self, call: Call, response: proto.Response) -> None:
+        self.cancel_call(call)
+        self._record_service()
         call.handle_response(response)
 
     def _record_service(self) -> None:
@@ -371,6 +419,11 @@ class Channel:
             queue.calls[call] = None
             queue.retry_call(call)
 
+    def _reopen_streams(self, node: Node) -> None:
+        self._retry_calls(
+            call for call in self._list_calls() if call.node is node and call.is_stream
+        )
+
     def _fail_calls(self, calls: list[Call], code: int, message: str) -> None:
         for call in calls:
             self.cancel_call(call)
@@ -413,6 +466,15 @@ class Channel:
         self._fail_calls(uncertain_calls, code, message)
 
     # Routes
+
+    def _on_view_reported(self, sender: Node, route: proto.Route) -> None:
+        """Moves the streams from a replaced primary that is not `sender`, as it may be paused."""
+        selector = self._selector
+        former = selector.find_primary() if selector else None
+        self._offer_route(route)
+        if selector and former and former not in (sender, selector.find_primary()):
+            selector.demote_member(former, clock.get_time())
+            self._reopen_streams(former)
 
     def _offer_route(self, route: proto.Route) -> None:
         is_current_group = route.group_id == self.group_id != 0

@@ -14,6 +14,7 @@ from google.protobuf.message import DecodeError
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.connection import Connection
+from viewstamp._core.handshakes import HandshakeBackoff
 from viewstamp.errors import InvalidArgumentError, UnavailableError
 from viewstamp.tls import Tls, TlsState
 
@@ -25,6 +26,8 @@ _IDLE_PING_SECONDS = 1
 # After the first the streams move to another member, and after the second the connection is closed.
 _STREAM_PING_TIMEOUT_SECONDS = 0.4
 _PING_TIMEOUT_SECONDS = 3
+# Exceeds the usual pause of a healthy node, and its backlog after a failover.
+_MIN_LATE_SECONDS = 0.04
 _STOPPING_POLL_SECONDS = 0.01
 # The least time before a connection to a node that has stopped.
 _RESTART_DELAY_SECONDS = 1
@@ -59,7 +62,7 @@ class NodeListener(Protocol):
     def on_node_changed(self, node: "Node") -> None:
         """The node's connection has become ready, or has failed."""
 
-    def on_notice(self, response: proto.Response) -> None:
+    def on_notice(self, sender: "Node", response: proto.Response) -> None:
         """A node has sent a response with id 0."""
 
     def uses_node(self, node: "Node") -> bool:
@@ -78,6 +81,7 @@ class NodePool:
     def __init__(self, endpoints: list[str], tls: Tls | None, access_token: str) -> None:
         self.access_token = access_token
         self.cluster_id = 0
+        self.handshakes = HandshakeBackoff()
         self.listeners: list[NodeListener] = []
         self.pid = os.getpid()
         self.is_closed = False
@@ -151,6 +155,7 @@ class Node:
             self._connection is None
             and now >= self._next_connect_time
             and not self._pool.is_inherited()
+            and self._pool.handshakes.allows_attempt(now)
         ):
             self.connect_start_time = now
             self._connection = Connection(self._on_open, self._on_frame, self._on_connection_lost)
@@ -175,7 +180,7 @@ class Node:
 
     def get_late_seconds(self) -> float:
         """Returns the time after which a response counts as late."""
-        return max(0.02, 3 * self._round_trip_seconds)
+        return max(_MIN_LATE_SECONDS, 3 * self._round_trip_seconds)
 
     def ping_if_silent(self, now: float, silence_seconds: float) -> None:
         connection = self._connection
@@ -215,11 +220,15 @@ class Node:
         self._round_trip_seconds += (sample_seconds - self._round_trip_seconds) / 4
 
     async def _run_connection(self, connection: Connection) -> None:
+        def on_accepted() -> Connection:
+            self._pool.handshakes.record_accept(self.address, clock.get_time())
+            return connection
+
         context = self._pool.tls.reload_files() if self._pool.tls else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(
-                    lambda: connection, self._host, self._port, ssl=context
+                    on_accepted, self._host, self._port, ssl=context
                 )
         except TimeoutError:
             self._fail(proto.UNAVAILABLE, f"no connection within {_HANDSHAKE_TIMEOUT_SECONDS} s")
@@ -298,7 +307,7 @@ class Node:
             self._leave_stopping_node(self._connection)
         elif response.id == 0:
             for listener in list(self._pool.listeners):
-                listener.on_notice(response)
+                listener.on_notice(self, response)
 
     def _complete_handshake(self, reply: proto.HelloReply) -> None:
         pool = self._pool
@@ -313,6 +322,7 @@ class Node:
             )
         else:
             pool.cluster_id = pool.cluster_id or reply.cluster_id
+            pool.handshakes.record_completion()
             self.is_ready = True
             self.feature_level = reply.feature_level
             self.failure = None
@@ -338,6 +348,7 @@ class Node:
         self.failure = proto.Failure(code=code, message=f"node {self.address}: {message}")
         self._next_connect_time = clock.get_time() + compute_backoff(self._failure_count, 0.05, 2)
         self._failure_count += 1
+        self._pool.handshakes.record_failure(self.address, clock.get_time())
         self._notify_listeners()
 
     def _notify_listeners(self) -> None:

@@ -83,9 +83,9 @@ class WriteQueue(CallQueue):
             return self._next_number
         return self._numbered[0].request.write.request_number
 
-    def _has_capacity(self, call: Call) -> bool:
+    def _has_capacity(self, call: Call, now: float) -> bool:
         # The numbers in `_numbered` are consecutive, and end before the next one.
         is_within_limit = (
             len(self._numbered) < MAX_PENDING_WRITES or call.request.write.request_number != 0
         )
-        return is_within_limit and super()._has_capacity(call)
+        return is_within_limit and super()._has_capacity(call, now)

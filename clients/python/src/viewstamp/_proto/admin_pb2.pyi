@@ -217,7 +217,7 @@ class InitRequest(_message.Message):
     def __init__(self, endpoints: _Optional[_Iterable[str]] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class CreateNamespaceRequest(_message.Message):
-    __slots__ = ("namespace", "replica_count", "quota_bytes", "request_token", "nodes", "restore", "restored_key_count", "restored_bytes")
+    __slots__ = ("namespace", "replica_count", "quota_bytes", "request_token", "nodes", "restore", "restored_key_count", "restored_bytes", "configuration")
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
     QUOTA_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -226,6 +226,7 @@ class CreateNamespaceRequest(_message.Message):
     RESTORE_FIELD_NUMBER: _ClassVar[int]
     RESTORED_KEY_COUNT_FIELD_NUMBER: _ClassVar[int]
     RESTORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CONFIGURATION_FIELD_NUMBER: _ClassVar[int]
     namespace: str
     replica_count: int
     quota_bytes: int
@@ -234,7 +235,8 @@ class CreateNamespaceRequest(_message.Message):
     restore: bool
     restored_key_count: int
     restored_bytes: int
-    def __init__(self, namespace: _Optional[str] = ..., replica_count: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., request_token: _Optional[int] = ..., nodes: _Optional[_Iterable[str]] = ..., restore: bool = ..., restored_key_count: _Optional[int] = ..., restored_bytes: _Optional[int] = ...) -> None: ...
+    configuration: _lifecycle_pb2.NamespaceConfiguration
+    def __init__(self, namespace: _Optional[str] = ..., replica_count: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., request_token: _Optional[int] = ..., nodes: _Optional[_Iterable[str]] = ..., restore: bool = ..., restored_key_count: _Optional[int] = ..., restored_bytes: _Optional[int] = ..., configuration: _Optional[_Union[_lifecycle_pb2.NamespaceConfiguration, _Mapping]] = ...) -> None: ...
 
 class ImportKeysRequest(_message.Message):
     __slots__ = ("group_id", "keys", "namespace", "abort")
@@ -249,16 +251,18 @@ class ImportKeysRequest(_message.Message):
     def __init__(self, group_id: _Optional[int] = ..., keys: _Optional[_Union[_lifecycle_pb2.ImportRequest, _Mapping]] = ..., namespace: _Optional[str] = ..., abort: bool = ...) -> None: ...
 
 class FinishRestoreRequest(_message.Message):
-    __slots__ = ("namespace", "group_id", "backup_revision", "source")
+    __slots__ = ("namespace", "group_id", "backup_revision", "source", "is_from_etcd")
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     BACKUP_REVISION_FIELD_NUMBER: _ClassVar[int]
     SOURCE_FIELD_NUMBER: _ClassVar[int]
+    IS_FROM_ETCD_FIELD_NUMBER: _ClassVar[int]
     namespace: str
     group_id: int
     backup_revision: int
     source: BackupSource
-    def __init__(self, namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., backup_revision: _Optional[int] = ..., source: _Optional[_Union[BackupSource, _Mapping]] = ...) -> None: ...
+    is_from_etcd: bool
+    def __init__(self, namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., backup_revision: _Optional[int] = ..., source: _Optional[_Union[BackupSource, _Mapping]] = ..., is_from_etcd: bool = ...) -> None: ...
 
 class BackupSource(_message.Message):
     __slots__ = ("cluster_id", "namespace", "longest_ttl_millis", "group_id")
@@ -345,7 +349,7 @@ class ClusterStatus(_message.Message):
     def __init__(self, cluster_id: _Optional[int] = ..., reporting_node: _Optional[str] = ..., balancer_paused: bool = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., catalog: _Optional[_Union[NamespaceStatus, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "http_address", "resources", "feature_level", "busiest_clients", "sick_reason", "faulty_links")
+    __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "http_address", "resources", "feature_level", "busiest_clients", "sick_reason", "faulty_links", "labels")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
@@ -361,6 +365,7 @@ class NodeStatus(_message.Message):
     BUSIEST_CLIENTS_FIELD_NUMBER: _ClassVar[int]
     SICK_REASON_FIELD_NUMBER: _ClassVar[int]
     FAULTY_LINKS_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     name: str
     address: str
     zone: str
@@ -376,7 +381,8 @@ class NodeStatus(_message.Message):
     busiest_clients: _containers.RepeatedCompositeFieldContainer[ClientRate]
     sick_reason: str
     faulty_links: _containers.RepeatedCompositeFieldContainer[FaultyLink]
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ..., sick_reason: _Optional[str] = ..., faulty_links: _Optional[_Iterable[_Union[FaultyLink, _Mapping]]] = ...) -> None: ...
+    labels: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[str] = ..., replica_count: _Optional[int] = ..., primary_count: _Optional[int] = ..., stale_group_ids: _Optional[_Iterable[int]] = ..., etcd_addresses: _Optional[_Iterable[str]] = ..., set_aside_replicas: _Optional[_Iterable[_Union[SetAsideReplica, _Mapping]]] = ..., http_address: _Optional[str] = ..., resources: _Optional[_Iterable[_Union[ResourceUsage, _Mapping]]] = ..., feature_level: _Optional[int] = ..., busiest_clients: _Optional[_Iterable[_Union[ClientRate, _Mapping]]] = ..., sick_reason: _Optional[str] = ..., faulty_links: _Optional[_Iterable[_Union[FaultyLink, _Mapping]]] = ..., labels: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class FaultyLink(_message.Message):
     __slots__ = ("peer", "reason")

@@ -12,6 +12,8 @@ class FailureReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     REQUEST_TOO_LARGE: _ClassVar[FailureReason]
     DUPLICATE_KEY: _ClassVar[FailureReason]
     BUDGET_EXHAUSTED: _ClassVar[FailureReason]
+    RATE_LIMITED: _ClassVar[FailureReason]
+    CLIENT_LIMITED: _ClassVar[FailureReason]
 
 class FailureCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -44,6 +46,8 @@ FAILURE_REASON_UNSPECIFIED: FailureReason
 REQUEST_TOO_LARGE: FailureReason
 DUPLICATE_KEY: FailureReason
 BUDGET_EXHAUSTED: FailureReason
+RATE_LIMITED: FailureReason
+CLIENT_LIMITED: FailureReason
 FAILURE_CODE_UNSPECIFIED: FailureCode
 NOT_PRIMARY: FailureCode
 OUTCOME_UNKNOWN: FailureCode
@@ -105,7 +109,7 @@ class CompactedChanges(_message.Message):
     def __init__(self, start_revision: _Optional[int] = ..., max_deletion_revision: _Optional[int] = ...) -> None: ...
 
 class Route(_message.Message):
-    __slots__ = ("namespace", "group_id", "epoch", "view", "members", "primary", "spread_clients")
+    __slots__ = ("namespace", "group_id", "epoch", "view", "members", "primary", "spread_clients", "sick_nodes")
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -113,6 +117,7 @@ class Route(_message.Message):
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     PRIMARY_FIELD_NUMBER: _ClassVar[int]
     SPREAD_CLIENTS_FIELD_NUMBER: _ClassVar[int]
+    SICK_NODES_FIELD_NUMBER: _ClassVar[int]
     namespace: str
     group_id: int
     epoch: int
@@ -120,7 +125,8 @@ class Route(_message.Message):
     members: _containers.RepeatedCompositeFieldContainer[RouteMember]
     primary: str
     spread_clients: bool
-    def __init__(self, namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., members: _Optional[_Iterable[_Union[RouteMember, _Mapping]]] = ..., primary: _Optional[str] = ..., spread_clients: bool = ...) -> None: ...
+    sick_nodes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, namespace: _Optional[str] = ..., group_id: _Optional[int] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., members: _Optional[_Iterable[_Union[RouteMember, _Mapping]]] = ..., primary: _Optional[str] = ..., spread_clients: bool = ..., sick_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RouteMember(_message.Message):
     __slots__ = ("node", "address")

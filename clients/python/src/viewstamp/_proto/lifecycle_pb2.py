@@ -16,7 +16,7 @@ from viewstamp._proto import keys_pb2 as viewstamp_dot_keys__pb2
 from viewstamp._proto import shards_pb2 as viewstamp_dot_shards__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19viewstamp/lifecycle.proto\x12\tviewstamp\x1a\x14viewstamp/keys.proto\x1a\x16viewstamp/shards.proto\"g\n\rImportRequest\x12\'\n\nkey_values\x18\x01 \x03(\x0b\x32\x13.viewstamp.KeyValue\x12-\n\tshard_set\x18\xd4\x02 \x01(\x0b\x32\x19.viewstamp.StoredShardSet\"W\n\x11NamespaceSettings\x12\x13\n\x0bquota_bytes\x18\x01 \x01(\x03\x12-\n\nshard_sets\x18\x02 \x03(\x0b\x32\x19.viewstamp.StoredShardSet\"\xa2\x02\n\x0eStoredShardSet\x12\x11\n\tshard_set\x18\x01 \x01(\t\x12-\n\x08settings\x18\x02 \x01(\x0b\x32\x1b.viewstamp.ShardSetSettings\x12\x13\n\x0bshard_count\x18\x03 \x01(\r\x12\x1b\n\x13\x66ormer_shard_counts\x18\x04 \x03(\r\x12\x13\n\x0bhashes_keys\x18\x05 \x01(\x08\x12\x31\n\x07workers\x18\x06 \x03(\x0b\x32 .viewstamp.StoredShardSet.Worker\x1aT\n\x06Worker\x12\x13\n\x0binstance_id\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x0f\n\x07\x64rained\x18\x03 \x01(\x08\x12\x15\n\rpinned_shards\x18\x04 \x03(\r\"\xa1\x01\n\x0f\x41\x63tivateRequest\x12\x16\n\x0estart_revision\x18\x01 \x01(\x03\x12\x1a\n\x12grant_delay_millis\x18\x02 \x01(\x03\x12\x13\n\x0bquota_bytes\x18\x03 \x01(\x03\x12\x19\n\x11lock_delay_millis\x18\x04 \x01(\x03\x12*\n\tlock_wait\x18- \x01(\x0b\x32\x17.viewstamp.LockWaitInfo\"\xe9\x01\n\x0cLockWaitInfo\x12,\n\x05state\x18\x01 \x01(\x0e\x32\x1d.viewstamp.LockWaitInfo.State\x12\x13\n\x0bwait_millis\x18\x02 \x01(\x03\x12\x18\n\x10known_ttl_millis\x18\x03 \x01(\x03\x12\x11\n\tnamespace\x18\x04 \x01(\t\x12\x10\n\x08group_id\x18\x05 \x01(\x04\x12\x0f\n\x07version\x18\x06 \x01(\x03\x12\x18\n\x10remaining_millis\x18\x07 \x01(\x03\",\n\x05State\x12\x08\n\x04NONE\x10\x00\x12\x0c\n\x08UNSTATED\x10\x01\x12\x0b\n\x07RUNNING\x10\x02\"E\n\x11LockWaitStatement\x12\x13\n\x0bwait_millis\x18\x01 \x01(\x03\x12\x1b\n\x13overrides_known_ttl\x18\x02 \x01(\x08\"h\n\x12SetLockWaitRequest\x12/\n\tstatement\x18\x01 \x01(\x0b\x32\x1c.viewstamp.LockWaitStatement\x12\x10\n\x08group_id\x18\x02 \x01(\x04\x12\x0f\n\x07version\x18\x03 \x01(\x03\"&\n\x0fSetQuotaRequest\x12\x13\n\x0bquota_bytes\x18\x01 \x01(\x03\"\x99\x05\n\rNamespaceInfo\x12\x35\n\tlifecycle\x18\x01 \x01(\x0e\x32\".viewstamp.NamespaceInfo.Lifecycle\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x18\n\x10\x63ompact_revision\x18\x03 \x01(\x03\x12\x11\n\tkey_count\x18\x04 \x01(\x03\x12\x14\n\x0cstored_bytes\x18\x05 \x01(\x03\x12\x13\n\x0bquota_bytes\x18\x06 \x01(\x03\x12\x15\n\rsession_count\x18\x07 \x01(\x03\x12 \n\x18longest_grant_ttl_millis\x18\x08 \x01(\x03\x12\x12\n\nshard_sets\x18\t \x03(\t\x12\x30\n\x0cshard_totals\x18P \x01(\x0b\x32\x1a.viewstamp.ShardSetSummary\x12\x35\n\x10shard_statistics\x18\x84\x02 \x01(\x0b\x32\x1a.viewstamp.ShardStatistics\x12\x15\n\rfeature_level\x18( \x01(\r\x12\x18\n\x10settings_version\x18\x41 \x01(\x04\x12\x1a\n\x12longest_ttl_millis\x18\x37 \x01(\x03\x12*\n\tlock_wait\x18- \x01(\x0b\x32\x17.viewstamp.LockWaitInfo\x12\x1e\n\x16longest_key_ttl_millis\x18. \x01(\x03\x12(\n\x1blongest_election_ttl_millis\x18/ \x01(\x03H\x00\x88\x01\x01\x12\x10\n\x08group_id\x18\x30 \x01(\x04\"0\n\tLifecycle\x12\x0b\n\x07\x43REATED\x10\x00\x12\n\n\x06\x41\x43TIVE\x10\x01\x12\n\n\x06SEALED\x10\x02\x42\x1e\n\x1c_longest_election_ttl_millisJ\x04\x08\x38\x10\x39J\x04\x08\x39\x10:BJ\n\x15io.viewstamp.protocolB\x0eLifecycleProtoP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19viewstamp/lifecycle.proto\x12\tviewstamp\x1a\x14viewstamp/keys.proto\x1a\x16viewstamp/shards.proto\"\xc7\x01\n\rImportRequest\x12\'\n\nkey_values\x18\x01 \x03(\x0b\x32\x13.viewstamp.KeyValue\x12-\n\tshard_set\x18\xd4\x02 \x01(\x0b\x32\x19.viewstamp.StoredShardSet\x12\x18\n\x0fsequence_number\x18\xcd\x03 \x01(\x04\x12\x15\n\x0c\x64\x65leted_keys\x18\xce\x03 \x03(\x0c\x12-\n\x08sessions\x18\xcf\x03 \x03(\x0b\x32\x1a.viewstamp.ImportedSession\"9\n\x0fImportedSession\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\nttl_millis\x18\x02 \x01(\x03\"\x92\x01\n\x11NamespaceSettings\x12\x13\n\x0bquota_bytes\x18\x01 \x01(\x03\x12-\n\nshard_sets\x18\x02 \x03(\x0b\x32\x19.viewstamp.StoredShardSet\x12\x39\n\rconfiguration\x18\xcc\x03 \x01(\x0b\x32!.viewstamp.NamespaceConfiguration\"\xa4\x04\n\x16NamespaceConfiguration\x12\x1b\n\x0ehistory_millis\x18\x01 \x01(\x03H\x00\x88\x01\x01\x12@\n\x0frequired_labels\x18\x02 \x01(\x0b\x32\'.viewstamp.NamespaceConfiguration.Names\x12\x19\n\x0cprimary_zone\x18\x03 \x01(\tH\x01\x88\x01\x01\x12=\n\x0c\x63hosen_nodes\x18\x04 \x01(\x0b\x32\'.viewstamp.NamespaceConfiguration.Names\x12\x1f\n\x11read_lease_millis\x18\x9a\x03 \x01(\x03H\x02\x88\x01\x01\x12\x1f\n\x11writes_per_second\x18\xa4\x03 \x01(\x03H\x03\x88\x01\x01\x12\x1e\n\x10reads_per_second\x18\xa5\x03 \x01(\x03H\x04\x88\x01\x01\x12 \n\x12watches_per_client\x18\xa6\x03 \x01(\x03H\x05\x88\x01\x01\x12!\n\x13sessions_per_client\x18\xa7\x03 \x01(\x03H\x06\x88\x01\x01\x1a\x16\n\x05Names\x12\r\n\x05names\x18\x01 \x03(\tB\x11\n\x0f_history_millisB\x0f\n\r_primary_zoneB\x14\n\x12_read_lease_millisB\x14\n\x12_writes_per_secondB\x13\n\x11_reads_per_secondB\x15\n\x13_watches_per_clientB\x16\n\x14_sessions_per_client\"\xa2\x02\n\x0eStoredShardSet\x12\x11\n\tshard_set\x18\x01 \x01(\t\x12-\n\x08settings\x18\x02 \x01(\x0b\x32\x1b.viewstamp.ShardSetSettings\x12\x13\n\x0bshard_count\x18\x03 \x01(\r\x12\x1b\n\x13\x66ormer_shard_counts\x18\x04 \x03(\r\x12\x13\n\x0bhashes_keys\x18\x05 \x01(\x08\x12\x31\n\x07workers\x18\x06 \x03(\x0b\x32 .viewstamp.StoredShardSet.Worker\x1aT\n\x06Worker\x12\x13\n\x0binstance_id\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x0f\n\x07\x64rained\x18\x03 \x01(\x08\x12\x15\n\rpinned_shards\x18\x04 \x03(\r\"\xdc\x01\n\x0f\x41\x63tivateRequest\x12\x16\n\x0estart_revision\x18\x01 \x01(\x03\x12\x1a\n\x12grant_delay_millis\x18\x02 \x01(\x03\x12\x13\n\x0bquota_bytes\x18\x03 \x01(\x03\x12\x19\n\x11lock_delay_millis\x18\x04 \x01(\x03\x12*\n\tlock_wait\x18- \x01(\x0b\x32\x17.viewstamp.LockWaitInfo\x12\x39\n\rconfiguration\x18\xcc\x03 \x01(\x0b\x32!.viewstamp.NamespaceConfiguration\"\xe9\x01\n\x0cLockWaitInfo\x12,\n\x05state\x18\x01 \x01(\x0e\x32\x1d.viewstamp.LockWaitInfo.State\x12\x13\n\x0bwait_millis\x18\x02 \x01(\x03\x12\x18\n\x10known_ttl_millis\x18\x03 \x01(\x03\x12\x11\n\tnamespace\x18\x04 \x01(\t\x12\x10\n\x08group_id\x18\x05 \x01(\x04\x12\x0f\n\x07version\x18\x06 \x01(\x03\x12\x18\n\x10remaining_millis\x18\x07 \x01(\x03\",\n\x05State\x12\x08\n\x04NONE\x10\x00\x12\x0c\n\x08UNSTATED\x10\x01\x12\x0b\n\x07RUNNING\x10\x02\"E\n\x11LockWaitStatement\x12\x13\n\x0bwait_millis\x18\x01 \x01(\x03\x12\x1b\n\x13overrides_known_ttl\x18\x02 \x01(\x08\"h\n\x12SetLockWaitRequest\x12/\n\tstatement\x18\x01 \x01(\x0b\x32\x1c.viewstamp.LockWaitStatement\x12\x10\n\x08group_id\x18\x02 \x01(\x04\x12\x0f\n\x07version\x18\x03 \x01(\x03\"&\n\x0fSetQuotaRequest\x12\x13\n\x0bquota_bytes\x18\x01 \x01(\x03\"\xd4\x05\n\rNamespaceInfo\x12\x35\n\tlifecycle\x18\x01 \x01(\x0e\x32\".viewstamp.NamespaceInfo.Lifecycle\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x18\n\x10\x63ompact_revision\x18\x03 \x01(\x03\x12\x11\n\tkey_count\x18\x04 \x01(\x03\x12\x14\n\x0cstored_bytes\x18\x05 \x01(\x03\x12\x13\n\x0bquota_bytes\x18\x06 \x01(\x03\x12\x15\n\rsession_count\x18\x07 \x01(\x03\x12 \n\x18longest_grant_ttl_millis\x18\x08 \x01(\x03\x12\x12\n\nshard_sets\x18\t \x03(\t\x12\x30\n\x0cshard_totals\x18P \x01(\x0b\x32\x1a.viewstamp.ShardSetSummary\x12\x35\n\x10shard_statistics\x18\x84\x02 \x01(\x0b\x32\x1a.viewstamp.ShardStatistics\x12\x15\n\rfeature_level\x18( \x01(\r\x12\x18\n\x10settings_version\x18\x41 \x01(\x04\x12\x1a\n\x12longest_ttl_millis\x18\x37 \x01(\x03\x12*\n\tlock_wait\x18- \x01(\x0b\x32\x17.viewstamp.LockWaitInfo\x12\x1e\n\x16longest_key_ttl_millis\x18. \x01(\x03\x12(\n\x1blongest_election_ttl_millis\x18/ \x01(\x03H\x00\x88\x01\x01\x12\x10\n\x08group_id\x18\x30 \x01(\x04\x12\x39\n\rconfiguration\x18\xcc\x03 \x01(\x0b\x32!.viewstamp.NamespaceConfiguration\"0\n\tLifecycle\x12\x0b\n\x07\x43REATED\x10\x00\x12\n\n\x06\x41\x43TIVE\x10\x01\x12\n\n\x06SEALED\x10\x02\x42\x1e\n\x1c_longest_election_ttl_millisJ\x04\x08\x38\x10\x39J\x04\x08\x39\x10:BJ\n\x15io.viewstamp.protocolB\x0eLifecycleProtoP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -24,28 +24,34 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'viewstamp.lifecycle_pb2', _
 if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['DESCRIPTOR']._options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\025io.viewstamp.protocolB\016LifecycleProtoP\001Z\037viewstamp.io/viewstamp/protocol'
-  _globals['_IMPORTREQUEST']._serialized_start=86
-  _globals['_IMPORTREQUEST']._serialized_end=189
-  _globals['_NAMESPACESETTINGS']._serialized_start=191
-  _globals['_NAMESPACESETTINGS']._serialized_end=278
-  _globals['_STOREDSHARDSET']._serialized_start=281
-  _globals['_STOREDSHARDSET']._serialized_end=571
-  _globals['_STOREDSHARDSET_WORKER']._serialized_start=487
-  _globals['_STOREDSHARDSET_WORKER']._serialized_end=571
-  _globals['_ACTIVATEREQUEST']._serialized_start=574
-  _globals['_ACTIVATEREQUEST']._serialized_end=735
-  _globals['_LOCKWAITINFO']._serialized_start=738
-  _globals['_LOCKWAITINFO']._serialized_end=971
-  _globals['_LOCKWAITINFO_STATE']._serialized_start=927
-  _globals['_LOCKWAITINFO_STATE']._serialized_end=971
-  _globals['_LOCKWAITSTATEMENT']._serialized_start=973
-  _globals['_LOCKWAITSTATEMENT']._serialized_end=1042
-  _globals['_SETLOCKWAITREQUEST']._serialized_start=1044
-  _globals['_SETLOCKWAITREQUEST']._serialized_end=1148
-  _globals['_SETQUOTAREQUEST']._serialized_start=1150
-  _globals['_SETQUOTAREQUEST']._serialized_end=1188
-  _globals['_NAMESPACEINFO']._serialized_start=1191
-  _globals['_NAMESPACEINFO']._serialized_end=1856
-  _globals['_NAMESPACEINFO_LIFECYCLE']._serialized_start=1764
-  _globals['_NAMESPACEINFO_LIFECYCLE']._serialized_end=1812
+  _globals['_IMPORTREQUEST']._serialized_start=87
+  _globals['_IMPORTREQUEST']._serialized_end=286
+  _globals['_IMPORTEDSESSION']._serialized_start=288
+  _globals['_IMPORTEDSESSION']._serialized_end=345
+  _globals['_NAMESPACESETTINGS']._serialized_start=348
+  _globals['_NAMESPACESETTINGS']._serialized_end=494
+  _globals['_NAMESPACECONFIGURATION']._serialized_start=497
+  _globals['_NAMESPACECONFIGURATION']._serialized_end=1045
+  _globals['_NAMESPACECONFIGURATION_NAMES']._serialized_start=875
+  _globals['_NAMESPACECONFIGURATION_NAMES']._serialized_end=897
+  _globals['_STOREDSHARDSET']._serialized_start=1048
+  _globals['_STOREDSHARDSET']._serialized_end=1338
+  _globals['_STOREDSHARDSET_WORKER']._serialized_start=1254
+  _globals['_STOREDSHARDSET_WORKER']._serialized_end=1338
+  _globals['_ACTIVATEREQUEST']._serialized_start=1341
+  _globals['_ACTIVATEREQUEST']._serialized_end=1561
+  _globals['_LOCKWAITINFO']._serialized_start=1564
+  _globals['_LOCKWAITINFO']._serialized_end=1797
+  _globals['_LOCKWAITINFO_STATE']._serialized_start=1753
+  _globals['_LOCKWAITINFO_STATE']._serialized_end=1797
+  _globals['_LOCKWAITSTATEMENT']._serialized_start=1799
+  _globals['_LOCKWAITSTATEMENT']._serialized_end=1868
+  _globals['_SETLOCKWAITREQUEST']._serialized_start=1870
+  _globals['_SETLOCKWAITREQUEST']._serialized_end=1974
+  _globals['_SETQUOTAREQUEST']._serialized_start=1976
+  _globals['_SETQUOTAREQUEST']._serialized_end=2014
+  _globals['_NAMESPACEINFO']._serialized_start=2017
+  _globals['_NAMESPACEINFO']._serialized_end=2741
+  _globals['_NAMESPACEINFO_LIFECYCLE']._serialized_start=2649
+  _globals['_NAMESPACEINFO_LIFECYCLE']._serialized_end=2697
 # @@protoc_insertion_point(module_scope)

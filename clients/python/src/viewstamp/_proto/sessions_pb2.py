@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18viewstamp/sessions.proto\x12\tviewstamp\"R\n\x12OpenSessionRequest\x12\x12\n\nttl_millis\x18\x01 \x01(\x03\x12\x12\n\nsession_id\x18\x02 \x01(\x03\x12\x14\n\x0bsecret_hash\x18\xdc\x01 \x01(\x0c\"p\n\x11ReportExitRequest\x12\x11\n\tnamespace\x18\x01 \x01(\t\x12\x10\n\x08group_id\x18\x02 \x01(\x04\x12&\n\x07session\x18\x03 \x01(\x0b\x32\x15.viewstamp.SessionRef\x12\x0e\n\x06secret\x18\x04 \x01(\x0c\"#\n\x12ReportExitResponse\x12\r\n\x05\x65nded\x18\x01 \x01(\x08\"4\n\nSessionRef\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\ngeneration\x18\x02 \x01(\x03\"\x87\x01\n\x14RenewSessionsRequest\x12\'\n\x08sessions\x18\x01 \x03(\x0b\x32\x15.viewstamp.SessionRef\x12\x14\n\x0c\x64\x65lay_millis\x18( \x01(\r\x12\x30\n\x0bshard_loads\x18\x84\x02 \x03(\x0b\x32\x1a.viewstamp.ShardLoadReport\"W\n\x0fShardLoadReport\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x11\n\tshard_set\x18\x02 \x01(\t\x12\x0e\n\x06shards\x18\x03 \x03(\r\x12\r\n\x05loads\x18\x04 \x03(\x02\"R\n\x15RenewSessionsResponse\x12\x12\n\nttl_millis\x18\x01 \x03(\x03\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x13\n\nload_error\x18\x84\x02 \x01(\t\":\n\x11GetSessionRequest\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x11\n\twith_keys\x18\x02 \x01(\x08\"\x83\x01\n\x0bSessionInfo\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\ngeneration\x18\x02 \x01(\x03\x12\x12\n\nttl_millis\x18\x03 \x01(\x03\x12\x18\n\x10remaining_millis\x18\x04 \x01(\x03\x12\x0c\n\x04keys\x18\x05 \x03(\x0c\x12\x10\n\x08revision\x18\x06 \x01(\x03\"E\n\x13ListSessionsRequest\x12\x14\n\x0cwith_details\x18P \x01(\x08\x12\x18\n\x10\x61\x66ter_generation\x18Q \x01(\x03\"\x87\x01\n\x0eSessionSummary\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\ngeneration\x18\x02 \x01(\x03\x12\x12\n\nttl_millis\x18\x03 \x01(\x03\x12\x16\n\x0e\x65lection_count\x18\x04 \x01(\r\x12\x12\n\nshard_sets\x18\x05 \x03(\t\x12\r\n\x05value\x18\x06 \x01(\x0c\"x\n\x14ListSessionsResponse\x12\x13\n\x0bsession_ids\x18\x01 \x03(\x03\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12+\n\x08sessions\x18P \x03(\x0b\x32\x19.viewstamp.SessionSummary\x12\x0c\n\x04more\x18Q \x01(\x08\x42I\n\x15io.viewstamp.protocolB\rSessionsProtoP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18viewstamp/sessions.proto\x12\tviewstamp\"n\n\x12OpenSessionRequest\x12\x12\n\nttl_millis\x18\x01 \x01(\x03\x12\x12\n\nsession_id\x18\x02 \x01(\x03\x12\x14\n\x0bsecret_hash\x18\xdc\x01 \x01(\x0c\x12\x1a\n\x11gateway_client_id\x18\xa4\x03 \x01(\x06\"p\n\x11ReportExitRequest\x12\x11\n\tnamespace\x18\x01 \x01(\t\x12\x10\n\x08group_id\x18\x02 \x01(\x04\x12&\n\x07session\x18\x03 \x01(\x0b\x32\x15.viewstamp.SessionRef\x12\x0e\n\x06secret\x18\x04 \x01(\x0c\"#\n\x12ReportExitResponse\x12\r\n\x05\x65nded\x18\x01 \x01(\x08\"4\n\nSessionRef\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\ngeneration\x18\x02 \x01(\x03\"\x87\x01\n\x14RenewSessionsRequest\x12\'\n\x08sessions\x18\x01 \x03(\x0b\x32\x15.viewstamp.SessionRef\x12\x14\n\x0c\x64\x65lay_millis\x18( \x01(\r\x12\x30\n\x0bshard_loads\x18\x84\x02 \x03(\x0b\x32\x1a.viewstamp.ShardLoadReport\"W\n\x0fShardLoadReport\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x11\n\tshard_set\x18\x02 \x01(\t\x12\x0e\n\x06shards\x18\x03 \x03(\r\x12\r\n\x05loads\x18\x04 \x03(\x02\"R\n\x15RenewSessionsResponse\x12\x12\n\nttl_millis\x18\x01 \x03(\x03\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x13\n\nload_error\x18\x84\x02 \x01(\t\":\n\x11GetSessionRequest\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x11\n\twith_keys\x18\x02 \x01(\x08\"\x83\x01\n\x0bSessionInfo\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\ngeneration\x18\x02 \x01(\x03\x12\x12\n\nttl_millis\x18\x03 \x01(\x03\x12\x18\n\x10remaining_millis\x18\x04 \x01(\x03\x12\x0c\n\x04keys\x18\x05 \x03(\x0c\x12\x10\n\x08revision\x18\x06 \x01(\x03\"E\n\x13ListSessionsRequest\x12\x14\n\x0cwith_details\x18P \x01(\x08\x12\x18\n\x10\x61\x66ter_generation\x18Q \x01(\x03\"\x87\x01\n\x0eSessionSummary\x12\x12\n\nsession_id\x18\x01 \x01(\x03\x12\x12\n\ngeneration\x18\x02 \x01(\x03\x12\x12\n\nttl_millis\x18\x03 \x01(\x03\x12\x16\n\x0e\x65lection_count\x18\x04 \x01(\r\x12\x12\n\nshard_sets\x18\x05 \x03(\t\x12\r\n\x05value\x18\x06 \x01(\x0c\"x\n\x14ListSessionsResponse\x12\x13\n\x0bsession_ids\x18\x01 \x03(\x03\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12+\n\x08sessions\x18P \x03(\x0b\x32\x19.viewstamp.SessionSummary\x12\x0c\n\x04more\x18Q \x01(\x08\x42I\n\x15io.viewstamp.protocolB\rSessionsProtoP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -23,27 +23,27 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['DESCRIPTOR']._options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\025io.viewstamp.protocolB\rSessionsProtoP\001Z\037viewstamp.io/viewstamp/protocol'
   _globals['_OPENSESSIONREQUEST']._serialized_start=39
-  _globals['_OPENSESSIONREQUEST']._serialized_end=121
-  _globals['_REPORTEXITREQUEST']._serialized_start=123
-  _globals['_REPORTEXITREQUEST']._serialized_end=235
-  _globals['_REPORTEXITRESPONSE']._serialized_start=237
-  _globals['_REPORTEXITRESPONSE']._serialized_end=272
-  _globals['_SESSIONREF']._serialized_start=274
-  _globals['_SESSIONREF']._serialized_end=326
-  _globals['_RENEWSESSIONSREQUEST']._serialized_start=329
-  _globals['_RENEWSESSIONSREQUEST']._serialized_end=464
-  _globals['_SHARDLOADREPORT']._serialized_start=466
-  _globals['_SHARDLOADREPORT']._serialized_end=553
-  _globals['_RENEWSESSIONSRESPONSE']._serialized_start=555
-  _globals['_RENEWSESSIONSRESPONSE']._serialized_end=637
-  _globals['_GETSESSIONREQUEST']._serialized_start=639
-  _globals['_GETSESSIONREQUEST']._serialized_end=697
-  _globals['_SESSIONINFO']._serialized_start=700
-  _globals['_SESSIONINFO']._serialized_end=831
-  _globals['_LISTSESSIONSREQUEST']._serialized_start=833
-  _globals['_LISTSESSIONSREQUEST']._serialized_end=902
-  _globals['_SESSIONSUMMARY']._serialized_start=905
-  _globals['_SESSIONSUMMARY']._serialized_end=1040
-  _globals['_LISTSESSIONSRESPONSE']._serialized_start=1042
-  _globals['_LISTSESSIONSRESPONSE']._serialized_end=1162
+  _globals['_OPENSESSIONREQUEST']._serialized_end=149
+  _globals['_REPORTEXITREQUEST']._serialized_start=151
+  _globals['_REPORTEXITREQUEST']._serialized_end=263
+  _globals['_REPORTEXITRESPONSE']._serialized_start=265
+  _globals['_REPORTEXITRESPONSE']._serialized_end=300
+  _globals['_SESSIONREF']._serialized_start=302
+  _globals['_SESSIONREF']._serialized_end=354
+  _globals['_RENEWSESSIONSREQUEST']._serialized_start=357
+  _globals['_RENEWSESSIONSREQUEST']._serialized_end=492
+  _globals['_SHARDLOADREPORT']._serialized_start=494
+  _globals['_SHARDLOADREPORT']._serialized_end=581
+  _globals['_RENEWSESSIONSRESPONSE']._serialized_start=583
+  _globals['_RENEWSESSIONSRESPONSE']._serialized_end=665
+  _globals['_GETSESSIONREQUEST']._serialized_start=667
+  _globals['_GETSESSIONREQUEST']._serialized_end=725
+  _globals['_SESSIONINFO']._serialized_start=728
+  _globals['_SESSIONINFO']._serialized_end=859
+  _globals['_LISTSESSIONSREQUEST']._serialized_start=861
+  _globals['_LISTSESSIONSREQUEST']._serialized_end=930
+  _globals['_SESSIONSUMMARY']._serialized_start=933
+  _globals['_SESSIONSUMMARY']._serialized_end=1068
+  _globals['_LISTSESSIONSRESPONSE']._serialized_start=1070
+  _globals['_LISTSESSIONSRESPONSE']._serialized_end=1190
 # @@protoc_insertion_point(module_scope)

@@ -6,14 +6,16 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class OpenSessionRequest(_message.Message):
-    __slots__ = ("ttl_millis", "session_id", "secret_hash")
+    __slots__ = ("ttl_millis", "session_id", "secret_hash", "gateway_client_id")
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     SECRET_HASH_FIELD_NUMBER: _ClassVar[int]
+    GATEWAY_CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
     ttl_millis: int
     session_id: int
     secret_hash: bytes
-    def __init__(self, ttl_millis: _Optional[int] = ..., session_id: _Optional[int] = ..., secret_hash: _Optional[bytes] = ...) -> None: ...
+    gateway_client_id: int
+    def __init__(self, ttl_millis: _Optional[int] = ..., session_id: _Optional[int] = ..., secret_hash: _Optional[bytes] = ..., gateway_client_id: _Optional[int] = ...) -> None: ...
 
 class ReportExitRequest(_message.Message):
     __slots__ = ("namespace", "group_id", "session", "secret")

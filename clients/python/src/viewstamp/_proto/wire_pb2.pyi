@@ -15,20 +15,22 @@ from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Opti
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster_id", "expected_node_name", "peer", "access_token", "feature_level")
+    __slots__ = ("protocol_version", "cluster_id", "expected_node_name", "peer", "access_token", "feature_level", "is_gateway")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_NODE_NAME_FIELD_NUMBER: _ClassVar[int]
     PEER_FIELD_NUMBER: _ClassVar[int]
     ACCESS_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
+    IS_GATEWAY_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster_id: int
     expected_node_name: str
     peer: PeerHello
     access_token: str
     feature_level: int
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster_id: _Optional[int] = ..., expected_node_name: _Optional[str] = ..., peer: _Optional[_Union[PeerHello, _Mapping]] = ..., access_token: _Optional[str] = ..., feature_level: _Optional[int] = ...) -> None: ...
+    is_gateway: bool
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster_id: _Optional[int] = ..., expected_node_name: _Optional[str] = ..., peer: _Optional[_Union[PeerHello, _Mapping]] = ..., access_token: _Optional[str] = ..., feature_level: _Optional[int] = ..., is_gateway: bool = ...) -> None: ...
 
 class PeerHello(_message.Message):
     __slots__ = ("node_name", "advertised_address", "purpose", "loop_index", "loop_count", "run_id", "deposit", "claim_id", "expected_node_removed", "disk", "expected_seeds_hash")

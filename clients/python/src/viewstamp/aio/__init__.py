@@ -7,12 +7,14 @@ from viewstamp.aio.namespace import Namespace
 from viewstamp.aio.owners import ShardSetObservation
 from viewstamp.aio.session import Session
 from viewstamp.aio.streams import LeaderObservation, Watch
+from viewstamp.aio.worker import OwnedShard
 
 __all__ = [
     "Client",
     "LeaderObservation",
     "Leadership",
     "Namespace",
+    "OwnedShard",
     "Session",
     "ShardMembership",
     "ShardSetObservation",

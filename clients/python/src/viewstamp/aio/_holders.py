@@ -1,8 +1,9 @@
 """The callbacks of one shard's grant."""
 
+import abc
 import asyncio
 import threading
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 
 from viewstamp import _proto as proto
 from viewstamp._core import clock
@@ -13,6 +14,21 @@ from viewstamp.aio._preparations import Preparation
 from viewstamp.aio._registry import ShardRegistry, Worker
 from viewstamp.aio.leadership import Leadership
 from viewstamp.grants import LossReason
+from viewstamp.shards import ShardListener
+
+
+class GrantListener(ShardListener):
+    """A listener with one callback, which lasts as long as the grant."""
+
+    @abc.abstractmethod
+    def serve_grant(self, holder: "ShardHolder") -> Awaitable[None] | None:
+        """Replaces `on_acquired`. A return before the loss counts as a failure."""
+
+    def on_acquired(self, shard: int, token: int) -> None:
+        pass
+
+    def on_released(self, shard: int, reason: LossReason) -> None:
+        pass
 
 
 class ShardHolder:
@@ -29,10 +45,13 @@ class ShardHolder:
         worker: Worker,
         registry: ShardRegistry,
         preparation: Preparation | None,
+        preparation_deadline: float,
+        report_load: Callable[[int, float], None],
     ) -> None:
         self.shard = shard
         self.ownership = ownership
         self.worker = worker
+        self.report_load = report_load
         # True from the start of `on_acquired`.
         self.is_started = False
         # None until the application reports one.
@@ -41,6 +60,7 @@ class ShardHolder:
         self.finished, predecessors = registry.add_sequence(lease, worker, shard)
         self._lease = lease
         self._executor = registry.executor
+        self._preparation_deadline = preparation_deadline
         self._has_failed = False
         # Orders the start of a callback on a thread and the loop's decision to resign the shard.
         self._lock = threading.Lock()
@@ -69,6 +89,14 @@ class ShardHolder:
             return proto.SHARD_RESIGN_REASON_DECLINED
         return proto.SHARD_RESIGN_REASON_UNSPECIFIED
 
+    def get_reported_reason(self, reason: LossReason) -> LossReason:
+        """A handoff that has waited for `on_acquired` or its turn may have become a loss."""
+        if reason.is_handoff() and self._lease.ended.is_set():
+            return LossReason.SESSION_ENDED
+        if reason.is_handoff() and (self._is_overdue or self._lease.deadline <= clock.get_time()):
+            return LossReason.DEADLINE_PASSED
+        return reason
+
     def _check_release_timeout(self, request_time: float) -> float | None:
         """Updates `_is_overdue`, and returns the seconds until the next check."""
         options = self.worker.options
@@ -88,12 +116,20 @@ class ShardHolder:
         if preparation is not None:
             # A grant can precede the end of `on_prepare`, whose state `on_acquired` then gets.
             predecessors = [future for future in predecessors if future is not preparation.finished]
-            await self._wait_for_callbacks([preparation.settled], options.preparation_timeout)
+            remaining_seconds = max(0, self._preparation_deadline - clock.get_time())
+            await self._wait_for_callbacks([preparation.settled], remaining_seconds)
         await self._wait_for_callbacks(predecessors, options.release_timeout)
         if not self._has_failed:
             name = f"on_acquired of {self.ownership.fencing_token}"
-            self._has_failed = not await run_callback(self._executor, name, self._call_on_acquired)
+            is_success = await run_callback(self._executor, name, self._call_on_acquired)
             self._callback_start_time = None
+            is_owner = self.ownership.is_leader()
+            if is_success and is_owner and isinstance(self.worker.listener, GrantListener):
+                logger.error(
+                    "serve has returned before the loss of %s", self.ownership.fencing_token
+                )
+                is_success = False
+            self._has_failed = is_owner and not is_success
         if preparation is not None:
             preparation.end(is_acquired=self.is_started)
         if self._has_failed:
@@ -109,7 +145,7 @@ class ShardHolder:
         if pending:
             self._has_failed = True
             token = self.ownership.fencing_token
-            logger.warning("a callback that precedes %s still runs after %s s", token, seconds)
+            logger.warning("a callback that precedes %s still runs after %.3f s", token, seconds)
 
     async def _release_shard(self, reason: LossReason) -> None:
         await self._acquisition
@@ -126,14 +162,12 @@ class ShardHolder:
                 return None
             self.is_started = True
             self._callback_start_time = clock.get_time()
+        if isinstance(self.worker.listener, GrantListener):
+            return self.worker.listener.serve_grant(self)
         return self.worker.listener.on_acquired(self.shard, self.ownership.token)
 
     def _call_on_released(self, reason: LossReason) -> Awaitable[None] | None:
         with self._lock:
-            self._callback_start_time = now = clock.get_time()
-            # A handoff that has waited for `on_acquired` or its turn may have become a loss.
-            if reason.is_handoff() and self._lease.ended.is_set():
-                reason = LossReason.SESSION_ENDED
-            elif reason.is_handoff() and (self._is_overdue or self._lease.deadline <= now):
-                reason = LossReason.DEADLINE_PASSED
+            self._callback_start_time = clock.get_time()
+            reason = self.get_reported_reason(reason)
         return self.worker.listener.on_released(self.shard, reason)

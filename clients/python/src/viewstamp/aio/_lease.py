@@ -69,6 +69,8 @@ class Lease:
         self.loads = LoadCursor(info.session_id)
         self.end_listeners: list[Callable[[], None]] = []
         self._end_message = "it was closed"
+        # Set if the session has ended locally while the cluster may still have it.
+        self._abandon_message: str | None = None
         self._calls: set[UnaryCall] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._background_tasks = [
@@ -116,7 +118,7 @@ class Lease:
                 is_repetition = True
             except NotAppliedError as error:
                 if is_repetition or isinstance(error, SessionEndedError | NamespaceNotFoundError):
-                    self.end(str(error))
+                    self.end_after_failure(str(error), error)
                     raise self.create_ended_error() from None
                 raise
 
@@ -126,7 +128,7 @@ class Lease:
             return (await self.execute_command(command)).revision
         except NotAppliedError as error:
             # Further renewals would keep grants that nobody uses.
-            self.end(f"a release was refused: {error}")
+            self.end_after_failure(f"a release was refused: {error}", error)
             return 0
 
     async def send_request(self, request: proto.Request, deadline: float) -> proto.Response:
@@ -162,6 +164,20 @@ class Lease:
             task.cancel()
         for call in self._calls:
             call.handle_error(self.create_ended_error())
+
+    def end_after_failure(self, message: str, error: BaseException) -> None:
+        """As `end`, but the cluster may keep the grants until the session expires."""
+        is_session_gone = isinstance(error, SessionEndedError | NamespaceNotFoundError)
+        if not self.ended.is_set() and not is_session_gone:
+            self._abandon_message = message
+        self.end(message)
+
+    def check_release_confirmed(self, action: str) -> None:
+        """Call this after an event that the local end of the session also sets."""
+        if self._abandon_message is not None:
+            raise OutcomeUnknownError(
+                f"{action} is unconfirmed until the session expires: {self._abandon_message}"
+            )
 
     def _report_loss(self, reason: LossReason) -> None:
         for listener in list(self.loss_listeners):
@@ -199,7 +215,7 @@ class Lease:
                 self.end(str(error))
             except ViewstampError as error:
                 if self.channel.pool.is_closed or self.channel.pool.is_inherited():
-                    self.end(str(error))
+                    self.end_after_failure(str(error), error)
                 logger.debug("cannot renew session %d: %s", self.reference.session_id, error)
             else:
                 if response.renew_sessions.ttl_millis[0] > 0:

@@ -1,9 +1,11 @@
 """The shards whose state a worker loads before it gets their grants."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from viewstamp import _proto as proto
+from viewstamp._core import clock
 from viewstamp._core.nodes import logger
 from viewstamp.aio._executor import run_callback
 from viewstamp.aio._lease import Lease
@@ -26,6 +28,7 @@ class Preparation:
         report_result: Callable[[_Result], None],
     ) -> None:
         self.id = preparation_id
+        self.start_time = clock.get_time()
         # Done once `on_acquired` may start: after a successful `on_prepare`, or with `finished`.
         self.settled: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         # Done when the preparation has ended and its callbacks have returned.
@@ -89,6 +92,8 @@ class PreparationTable:
         # By shard. A result replaces that of an earlier preparation.
         self._unsent_results: dict[int, _Result] = {}
         self._is_reporting = False
+        # When an `on_prepare` has last succeeded.
+        self._last_prepared_time = -math.inf
 
     def apply_update(self, update: proto.GrantsUpdate) -> None:
         """Must follow the `take_preparation` calls for the grants of `update`."""
@@ -115,6 +120,11 @@ class PreparationTable:
         """Removes the preparation of a granted shard. The caller must end it."""
         return self._preparations.pop(shard, None)
 
+    def get_deadline(self, preparation: Preparation) -> float:
+        """As in the set, each completed preparation restarts the preparation timeout."""
+        start_time = max(preparation.start_time, self._last_prepared_time)
+        return start_time + self._worker.options.preparation_timeout
+
     def close(self) -> None:
         """Ends all preparations, and starts no more."""
         self._is_open = False
@@ -122,6 +132,8 @@ class PreparationTable:
             self._preparations.popitem()[1].end()
 
     def _add_result(self, result: _Result) -> None:
+        if not result.failed:
+            self._last_prepared_time = clock.get_time()
         self._unsent_results[result.shard] = result
         if not self._is_reporting:
             self._is_reporting = True

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-import secrets
+import random
 import time
 
 from viewstamp import _proto as proto
@@ -25,7 +25,7 @@ class ProcessRecord:
         self._first_namespace = lease.channel.namespace
         self._first_generation = lease.reference.generation
         # The application may have seeded the module `random` alike in all its processes.
-        self._identity = proto.ProcessIdentity(id=1 + secrets.randbelow(2**63 - 1))
+        self._identity = proto.ProcessIdentity(id=random.SystemRandom().randrange(1, 2**63))
         self._incarnations: dict[str, int] = {}
         # These two serve only groups below feature level 4, which ignore the identity.
         self._start_micros = time.time_ns() // 1000

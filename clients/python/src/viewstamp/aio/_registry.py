@@ -32,6 +32,7 @@ class ShardRegistry:
     def __init__(self) -> None:
         # The blocking client replaces it before the first join.
         self.executor: CallbackExecutor = LoopExecutor()
+        self.is_client_closing = False
         # By instance id.
         self.processes: dict[str, ProcessRecord] = {}
         self._unfinished_sequences: dict[_ShardKey, dict[asyncio.Future[None], Worker]] = {}

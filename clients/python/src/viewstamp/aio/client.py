@@ -55,6 +55,7 @@ class Client:
         await self.close()
 
     def _start_close(self) -> asyncio.Task[None]:
+        self._registry.is_client_closing = True
         self._close_task = self._close_task or asyncio.create_task(self._run_close())
         return self._close_task
 

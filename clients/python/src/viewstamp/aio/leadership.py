@@ -85,6 +85,7 @@ class Leadership:
                 f"the resignation of {self.fencing_token} is unconfirmed after "
                 f"{self._timeout} s: {self._lease.channel.describe_problem()}"
             )
+        self._lease.check_release_confirmed(f"the resignation of {self.fencing_token}")
 
     async def __aenter__(self) -> Self:
         return self

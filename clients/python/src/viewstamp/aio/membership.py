@@ -1,6 +1,7 @@
 """One session's membership in a shard set, from the join to the confirmed leave."""
 
 import asyncio
+from collections import deque
 from collections.abc import Iterator
 from functools import partial
 from itertools import islice
@@ -19,7 +20,7 @@ from viewstamp.errors import NotAppliedError, OutcomeUnknownError
 from viewstamp.grants import FencingToken, LossReason
 from viewstamp.shards import ShardListener, ShardOptions
 
-# Thousands of grants in one iteration of the event loop would delay the renewals.
+# Thousands of grants or releases in one iteration of the event loop would delay the renewals.
 _GRANTS_PER_ITERATION = 64
 
 _DEFAULT_LEAVE_TIMEOUT_SECONDS = 20
@@ -46,8 +47,10 @@ class ShardMembership:
         self._timeout = timeout
         self._predecessor = predecessor
         self._holders: dict[int, ShardHolder] = {}
-        # Each is done when the work on a lost grant has stopped, or its release has timed out.
-        self._stop_tasks: set[asyncio.Task[proto.ShardResignReason]] = set()
+        # Holders whose grants are invalid, and whose release waits for its turn.
+        self._lost_holders: deque[tuple[ShardHolder, LossReason]] = deque()
+        # All are done when the work on each lost grant has stopped, or its release has timed out.
+        self._stop_tasks: set[asyncio.Task[object]] = set()
         # Grants that wait for the join's result, for a renewal or for their turn.
         self._undelivered: dict[int, proto.Grant] = {}
         # By shard: the preparations that belong to those grants.
@@ -121,6 +124,7 @@ class ShardMembership:
             await self._wait_until_stopped()
             if not await wait_for_event(self._left, self._timeout):
                 raise self._create_timeout_error("leave")
+            self._lease.check_release_confirmed("the leave of the shard set")
 
     async def leave_after_failure(self) -> None:
         """As `leave` without a leave timeout, and reports that the application has failed.
@@ -333,19 +337,43 @@ class ShardMembership:
     def _start_holder(self, shard: int, token: FencingToken) -> None:
         ownership = Leadership(self._lease, token, self._timeout)
         preparation = self._granted_preparations.pop(shard, None)
+        deadline = self._preparations.get_deadline(preparation) if preparation else 0
         holder = ShardHolder(
-            self._lease, shard, ownership, self._worker, self._registry, preparation
+            self._lease,
+            shard,
+            ownership,
+            self._worker,
+            self._registry,
+            preparation,
+            deadline,
+            self.report_load,
         )
         self._holders[shard] = holder
         ownership.on_lost(partial(self._on_ownership_lost, holder))
 
     def _on_ownership_lost(self, holder: ShardHolder, reason: LossReason) -> None:
         del self._holders[holder.shard]
-        stop_task = self._lease.start_task(holder.stop_work(reason))
-        self._stop_tasks.add(stop_task)
-        stop_task.add_done_callback(self._stop_tasks.discard)
-        self._lease.start_task(self._release_grant(holder, stop_task))
+        if not self._lost_holders:
+            self._add_stop_task(self._lease.start_task(self._start_releases()))
+        self._lost_holders.append((holder, reason))
         self._check_grants_ended()
+
+    async def _start_releases(self) -> None:
+        while True:
+            for _ in range(min(len(self._lost_holders), _GRANTS_PER_ITERATION)):
+                holder, reason = self._lost_holders.popleft()
+                stop_task = self._lease.start_task(holder.stop_work(reason))
+                self._add_stop_task(stop_task)
+                self._lease.start_task(self._release_grant(holder, stop_task))
+            if not self._lost_holders:
+                return
+            await asyncio.sleep(0)
+            # An empty callback waits behind the earlier ones, which bounds the number of tasks.
+            await self._registry.executor.execute_callback(lambda: None)
+
+    def _add_stop_task(self, task: asyncio.Task[object]) -> None:
+        self._stop_tasks.add(task)
+        task.add_done_callback(self._stop_tasks.discard)
 
     async def _release_grant(
         self, holder: ShardHolder, stop_task: asyncio.Task[proto.ShardResignReason]

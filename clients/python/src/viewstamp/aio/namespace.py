@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import hashlib
-import secrets
+import os
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Self
@@ -17,8 +18,9 @@ from viewstamp._core.channel import Channel
 from viewstamp.aio._lease import Lease
 from viewstamp.aio._registry import ShardRegistry
 from viewstamp.aio.owners import ShardSetObservation
-from viewstamp.aio.session import Session
+from viewstamp.aio.session import DEFAULT_SHARD_OPTIONS, Session
 from viewstamp.aio.streams import LeaderObservation, Watch
+from viewstamp.aio.worker import OwnedShard, ShardFunction, WorkerRunner
 from viewstamp.errors import InvalidArgumentError
 from viewstamp.grants import FencingToken, Leader, decode_leader, encode_fence
 from viewstamp.keys import (
@@ -31,6 +33,7 @@ from viewstamp.keys import (
     to_key_range,
     to_prefix_range,
 )
+from viewstamp.shards import ShardOptions
 from viewstamp.transactions import (
     Condition,
     Operation,
@@ -163,7 +166,7 @@ class Namespace:
         """Opens a session with a TTL of `ttl` seconds, which the client renews until its close."""
         request = proto.Request()
         request.write.command.open_session.ttl_millis = round(check_seconds("ttl", ttl) * 1000)
-        secret = secrets.token_bytes(SECRET_BYTES)
+        secret = os.urandom(SECRET_BYTES)
         if self._registrar is not None:
             request.write.command.open_session.secret_hash = hashlib.sha256(secret).digest()
         # A retry may return the result of the first attempt, so the TTL counts from before that.
@@ -177,6 +180,31 @@ class Namespace:
             )
             lease.end_listeners.append(partial(self._registrar.unregister_session, registration))
         return Session(lease, self._open_sessions, self._registry, self._timeout)
+
+    async def run_worker(
+        self,
+        shard_set: str,
+        shard_count: int,
+        worker_name: str,
+        serve: Callable[[OwnedShard], Awaitable[None]],
+        *,
+        prepare: ShardFunction | None = None,
+        discard: ShardFunction | None = None,
+        ttl: float = 10,
+        options: ShardOptions = DEFAULT_SHARD_OPTIONS,
+    ) -> None:
+        """Opens a session, joins a shard set, and runs `serve` for each grant until its loss.
+
+        A shard moves when `serve` has returned, or at the release timeout after the loss. If
+        `serve` ends before the loss, another worker gets the shard. `prepare` and `discard` are
+        `on_prepare` and `on_discard` of `ShardListener`.
+
+        If the session ends, the worker joins with a new one. This returns when the client is closed
+        or a later process has taken over the instance id. A cancellation hands the shards over.
+        It raises an error if the first join fails, or a later one is refused.
+        """
+        runner = WorkerRunner(self, serve, prepare, discard)
+        await runner.run_worker(shard_set, shard_count, worker_name, ttl, options)
 
     async def revoke_session(self, session_id: int) -> int:
         """Ends any client's session. The successors of its grants wait for the rest of its TTL."""

@@ -168,6 +168,7 @@ class Session:
             pass
         except ViewstampError as error:
             logger.warning("the close of session %d is unconfirmed: %s", self.id, error)
+            lease.end_after_failure(f"its close has failed: {error}", error)
         finally:
             lease.end("it was closed")
             self._open_sessions.discard(self)
@@ -190,7 +191,10 @@ class Session:
             request = proto.Request(watch_grants=proto.WatchGrantsRequest(session=lease.reference))
             # Without the stream, the session would keep grants that it does not know of.
             self._grant_stream = StreamCall(
-                request, self._dispatch_grants, lambda error: lease.end(str(error)), lease.group_id
+                request,
+                self._dispatch_grants,
+                lambda error: lease.end_after_failure(str(error), error),
+                lease.group_id,
             )
             lease.channel.start_call(self._grant_stream)
 

@@ -2,16 +2,22 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import inspect
+from collections.abc import Callable, Sequence
 from typing import Self
 
 from viewstamp import aio
+from viewstamp.aio.session import DEFAULT_SHARD_OPTIONS
+from viewstamp.aio.worker import WorkerRunner
 from viewstamp.blocking._callbacks import CallbackPool
 from viewstamp.blocking._runner import LoopRunner
 from viewstamp.blocking.session import Session
 from viewstamp.blocking.streams import LeaderObservation, ShardSetObservation, Watch
+from viewstamp.blocking.worker import OwnedShard
+from viewstamp.errors import InvalidArgumentError
 from viewstamp.grants import FencingToken, Leader
 from viewstamp.keys import CasResult, DeleteResult, Entry, KeyRange, Page
+from viewstamp.shards import ShardOptions
 from viewstamp.tls import Tls
 from viewstamp.transactions import Transaction, TransactionResult
 
@@ -73,6 +79,31 @@ class Namespace:
     def open_session(self, ttl: float) -> Session:
         session = self._runner.run(lambda: self._delegate.open_session(ttl), aio.Session.close)
         return Session(self._runner, session)
+
+    def run_worker(
+        self,
+        shard_set: str,
+        shard_count: int,
+        worker_name: str,
+        serve: Callable[[OwnedShard], None],
+        *,
+        prepare: Callable[[int], None] | None = None,
+        discard: Callable[[int], None] | None = None,
+        ttl: float = 10,
+        options: ShardOptions = DEFAULT_SHARD_OPTIONS,
+    ) -> None:
+        """Each call of `serve` has a thread. An interruption of this wait hands the shards over."""
+        for function in (serve, prepare, discard):
+            if inspect.iscoroutinefunction(function):
+                raise InvalidArgumentError(f"{function!r} is a coroutine; use viewstamp.aio")
+
+        def serve_shard(shard: aio.OwnedShard) -> None:
+            serve(OwnedShard(self._runner, shard, self))
+
+        worker = WorkerRunner(self._delegate, serve_shard, prepare, discard)
+        self._runner.run_unless_stopped(
+            lambda: worker.run_worker(shard_set, shard_count, worker_name, ttl, options)
+        )
 
     def revoke_session(self, session_id: int) -> int:
         return self._runner.run(lambda: self._delegate.revoke_session(session_id))

@@ -3,6 +3,7 @@ package io.viewstamp.cli;
 import io.viewstamp.cli.admin.BackupCommand;
 import io.viewstamp.cli.admin.BalancerCommands;
 import io.viewstamp.cli.admin.ConfirmRestartCommand;
+import io.viewstamp.cli.admin.ImportCommand;
 import io.viewstamp.cli.admin.InitCommand;
 import io.viewstamp.cli.admin.NamespaceCommands;
 import io.viewstamp.cli.admin.NodeCommands;
@@ -70,6 +71,7 @@ public final class Main {
             SessionCommands.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ImportCommand.class,
             SetAsideCommands.class,
             CertificatesCommand.class,
             TokenCommand.class,

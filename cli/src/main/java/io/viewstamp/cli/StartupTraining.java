@@ -2,16 +2,21 @@ package io.viewstamp.cli;
 
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Terminal;
+import io.viewstamp.cli.security.AccessFile;
+import io.viewstamp.cli.security.AccessFileRevocations;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.security.NodeSecurity;
+import io.viewstamp.security.TlsFiles;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The launcher's training run for the JVM's class data archive: runs the common client commands against a private
- * cluster, then a failover and a recovery, so that the archive holds every class that they load.
+ * cluster, then a failover, a recovery and the restart of a node with TLS, so that the archive holds every class that they load.
  */
 final class StartupTraining {
     private static final List<String> NODES = List.of("n1", "n2", "n3");
@@ -55,6 +60,7 @@ final class StartupTraining {
     public static void main(String[] arguments) {
         try {
             runTraining(Path.of(arguments[0]));
+            runSecuredTraining(Path.of(arguments[0], "secured"));
         } catch (IOException | InterruptedException | RuntimeException e) {
             LoggerFactory.getLogger(StartupTraining.class).error("The training run failed", e);
             System.exit(1);
@@ -71,9 +77,7 @@ final class StartupTraining {
         Terminal terminal = new Terminal(
                 System.in, System.out, System.err, Map.of("VIEWSTAMP_ENDPOINTS", String.join(",", addresses)));
         for (String command : COMMANDS) {
-            if (Main.runCommand(terminal, command.split(" ", -1)) != ExitCode.SUCCESS) {
-                throw new IllegalStateException("the command '" + command + "' failed");
-            }
+            runCommand(terminal, command.split(" ", -1));
         }
         try (ViewstampClient client =
                 ViewstampClient.builder().endpoints(addresses).build()) {
@@ -91,6 +95,46 @@ final class StartupTraining {
                     .allMatch(member -> member.getStatus().equals("normal") && !member.getLoading())) {
                 Thread.sleep(POLL_INTERVAL);
             }
+        }
+    }
+
+    /** Without this, a node with TLS takes about 300 ms longer to start. */
+    private static void runSecuredTraining(Path directory) throws IOException {
+        String address = allocateAddresses().getFirst();
+        Terminal terminal = new Terminal(
+                System.in,
+                System.out,
+                System.err,
+                Map.of(
+                        "VIEWSTAMP_ENDPOINTS", address,
+                        "VIEWSTAMP_TLS_CA", directory.resolve("ca.crt").toString(),
+                        "VIEWSTAMP_TLS_CERTIFICATE",
+                                directory.resolve("client-admin.crt").toString(),
+                        "VIEWSTAMP_TLS_KEY",
+                                directory.resolve("client-admin.key").toString()));
+        runCommand(terminal, "certificates", directory.toString(), "--node", "n1", "--client", "admin");
+        try (NodeSecurity security = NodeSecurity.start(
+                "n1",
+                new TlsFiles(
+                        directory.resolve("ca.crt"),
+                        directory.resolve("node-n1.crt"),
+                        directory.resolve("node-n1.key")),
+                Files.writeString(directory.resolve("access.toml"), "[clients.admin]\nadmin = [\"*\"]\n"),
+                AccessFile::parsePolicy,
+                AccessFileRevocations::applyRevocations)) {
+            for (String command : List.of("init", "list")) {
+                Server server = Server.start(createOptions(directory, List.of(address), 0)
+                        .setSecurity(security)
+                        .build());
+                runCommand(terminal, command.split(" ", -1));
+                server.abort();
+            }
+        }
+    }
+
+    private static void runCommand(Terminal terminal, String... arguments) {
+        if (Main.runCommand(terminal, arguments) != ExitCode.SUCCESS) {
+            throw new IllegalStateException("the command '" + String.join(" ", arguments) + "' failed");
         }
     }
 
@@ -115,11 +159,14 @@ final class StartupTraining {
     }
 
     private static Server startNode(Path directory, List<String> addresses, int index) throws IOException {
+        return Server.start(createOptions(directory, addresses, index).build());
+    }
+
+    private static ServerOptions.Builder createOptions(Path directory, List<String> addresses, int index) {
         String name = NODES.get(index);
-        return Server.start(ServerOptions.createBuilder(name, addresses.get(index), directory.resolve(name))
+        return ServerOptions.createBuilder(name, addresses.get(index), directory.resolve(name))
                 .setSeeds(addresses)
                 .setRuntimeDirectory(directory.resolve(name + "-runtime"))
-                .setEventLoopCount(1)
-                .build());
+                .setEventLoopCount(1);
     }
 }

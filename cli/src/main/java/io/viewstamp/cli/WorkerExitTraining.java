@@ -2,6 +2,7 @@ package io.viewstamp.cli;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardSetConfiguration;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.spi.SessionRegistrar;
 import io.viewstamp.protocol.NamespaceNames;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
-/** The part of {@link StartupTraining} in which a worker exits, and another gets its shards and then fails. */
+/** The part of {@link StartupTraining} in which a worker exits, and its standby gets its shards and then fails. */
 final class WorkerExitTraining implements SessionRegistrar {
     private static final String SHARD_SET = "training";
     private static final int SHARD_COUNT = 4;
@@ -28,36 +29,48 @@ final class WorkerExitTraining implements SessionRegistrar {
                 .endpoints(addresses)
                 .sessionRegistrar(registrar)
                 .build();
-        Semaphore firstGrants = new Semaphore(0);
+        Worker first = new Worker();
         exiting.getNamespace(NamespaceNames.DEFAULT)
                 .openSession(TTL)
-                .joinShardSet(SHARD_SET, SHARD_COUNT, "first", createListener(firstGrants));
-        firstGrants.acquire(SHARD_COUNT);
-        exiting.abort();
-        Semaphore secondGrants = new Semaphore(0);
+                .joinShardSet(SHARD_SET, SHARD_COUNT, "first", first);
+        first.grants.acquire(SHARD_COUNT);
+        client.getNamespace(NamespaceNames.DEFAULT)
+                .getShardSetAdmin(SHARD_SET)
+                .configure(ShardSetConfiguration.empty().withStandbyCount(1));
+        Worker second = new Worker();
         var membership = client.getNamespace(NamespaceNames.DEFAULT)
                 .openSession(TTL)
-                .joinShardSet(SHARD_SET, SHARD_COUNT, "second", createListener(secondGrants));
+                .joinShardSet(SHARD_SET, SHARD_COUNT, "second", second);
+        // Each worker then owns half of the shards, and is the standby of the others.
+        first.preparations.acquire(SHARD_COUNT / 2);
+        second.preparations.acquire(SHARD_COUNT);
+        exiting.abort();
         client.getNamespace(NamespaceNames.DEFAULT)
                 .getRaw()
                 .call(Request.newBuilder()
                         .setReportExit(registrar.report.join())
                         .build())
                 .join();
-        secondGrants.acquire(SHARD_COUNT);
+        second.grants.acquire(SHARD_COUNT);
         membership.leaveAfterFailureAsync().join();
     }
 
-    private static ShardListener createListener(Semaphore grants) {
-        return new ShardListener() {
-            @Override
-            public void onAcquired(int shard, long token) {
-                grants.release();
-            }
+    private static final class Worker implements ShardListener {
+        final Semaphore preparations = new Semaphore(0);
+        final Semaphore grants = new Semaphore(0);
 
-            @Override
-            public void onReleased(int shard) {}
-        };
+        @Override
+        public void onPrepare(int shard) {
+            preparations.release();
+        }
+
+        @Override
+        public void onAcquired(int shard, long token) {
+            grants.release();
+        }
+
+        @Override
+        public void onReleased(int shard) {}
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.NodeName;
 import io.viewstamp.protocol.RemoveNodeRequest;
@@ -102,6 +103,9 @@ public interface Admin {
 
     /** A {@code quotaBytes} below the stored bytes deletes nothing, and refuses the writes that add to them. */
     void setQuota(String namespace, long quotaBytes);
+
+    /** Replaces the settings that are present in {@code change}. {@link #getSettings} returns the current ones. */
+    void configureNamespace(String namespace, NamespaceConfiguration change);
 
     default void moveNamespace(String namespace, List<String> nodes) {
         call(AdminRequest.newBuilder()

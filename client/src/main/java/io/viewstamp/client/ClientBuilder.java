@@ -32,6 +32,7 @@ public final class ClientBuilder {
     private double driftMarginFraction = 0.1;
     private int maxPendingCalls = 100_000;
     private boolean standbyConnections = true;
+    private boolean isolateNamespaces;
     private long clusterId;
     private UnaryOperator<String> addressTranslator = UnaryOperator.identity();
     private BiConsumer<Channel, String> channelInitializer = (channel, address) -> {};
@@ -44,6 +45,7 @@ public final class ClientBuilder {
     private @Nullable Transport transport;
     private @Nullable RandomGenerator random;
     private @Nullable SessionRegistrar registrar;
+    private boolean isGateway;
     private boolean usesAgentVariable = true;
 
     ClientBuilder() {}
@@ -77,6 +79,16 @@ public final class ClientBuilder {
     /** Sets how many calls may be pending before new ones fail with {@link UnavailableException}. */
     public ClientBuilder maxPendingCalls(int maxPendingCalls) {
         this.maxPendingCalls = maxPendingCalls;
+        return this;
+    }
+
+    /**
+     * Keeps the reads and writes that each namespace has in flight small while several are in use, so that a busy one hardly delays
+     * the others on the client's thread and connections. Off by default, because it lowers the throughput of the busy one. Turn it on in a
+     * gateway for several tenants. See journal/decisions/tenants.md.
+     */
+    public ClientBuilder isolateNamespaces(boolean enabled) {
+        this.isolateNamespaces = enabled;
         return this;
     }
 
@@ -133,6 +145,12 @@ public final class ClientBuilder {
         return callbackExecutor(Runnable::run);
     }
 
+    /** Marks the client of a node's etcd API, which audits each write under its caller's name. Not for applications. */
+    public ClientBuilder gateway() {
+        this.isGateway = true;
+        return this;
+    }
+
     /** Runs the client on one loop of this NIO or epoll group, which the caller shuts down. */
     public ClientBuilder eventLoopGroup(EventLoopGroup eventLoopGroup) {
         this.eventLoopGroup = eventLoopGroup;
@@ -184,9 +202,11 @@ public final class ClientBuilder {
                 driftMarginFraction,
                 maxPendingCalls,
                 standbyConnections,
+                isolateNamespaces,
                 clusterId,
                 addressTranslator,
-                accessToken != null ? accessToken : () -> "");
+                accessToken != null ? accessToken : () -> "",
+                isGateway);
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
             return new DefaultClient(

@@ -34,6 +34,20 @@ public interface Namespace extends KeyValueStore {
         return Blocking.call(() -> openSessionAsync(ttl));
     }
 
+    /**
+     * Opens a session with {@code ttl}, joins a shard set, and runs {@code handler} for each grant. If the session ends, it
+     * joins with a new one. It returns when the client is closed, and when a later process has taken over the instance id. An
+     * interrupt hands the shards over. It fails if its first join does, or if a later one is refused.
+     */
+    void runWorker(
+            String shardSet,
+            int shardCount,
+            String workerName,
+            Duration ttl,
+            ShardOptions options,
+            ShardHandler handler)
+            throws InterruptedException;
+
     /** Returns the sessions of all clients, oldest first. It includes those that exist throughout the call. */
     CompletableFuture<List<SessionOverview>> listSessionsAsync();
 

@@ -14,6 +14,9 @@ public interface RawNamespace {
     /** Sends a request that is neither a write nor a stream. The client sets the request's id and group id. */
     CompletableFuture<Response> call(Request request);
 
+    /** As {@link #call(Request)}, but waits in the client only behind the reads of the same {@code pipelineIndex}. */
+    CompletableFuture<Response> call(Request request, int pipelineIndex);
+
     /** Executes {@code command} at most once, in call order with the client's other writes. */
     CompletableFuture<CommandResult> execute(Command command);
 

@@ -68,6 +68,11 @@ class CloseTest extends ScriptedTest {
             private final Transport.Connection delegate = cluster.connect(address, listener);
 
             @Override
+            public void send(byte[] frame) {
+                delegate.send(frame);
+            }
+
+            @Override
             public void send(MessageLite message) {
                 delegate.send(message);
             }

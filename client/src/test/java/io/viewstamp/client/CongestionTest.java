@@ -275,6 +275,24 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
+    void refusedDuplicateOfARenewalIsRepeatedWhileTheSlowNodeAnswersOtherCalls() {
+        cluster.renewsSessions = false;
+        cluster.openSession(namespace, 4800);
+        loop.advanceMillis(1600);
+        a.take(RENEW_SESSIONS);
+
+        for (int duplicateCount = 0; duplicateCount < 3; duplicateCount++) {
+            for (int step = 0; step < 6; step++) {
+                assertThat(b.takeAll(RENEW_SESSIONS)).isEmpty();
+                var unused = namespace.getAsync("key");
+                a.take(RANGE).respond(createRange(1, false));
+                loop.advanceMillis(100);
+            }
+            b.take(RENEW_SESSIONS).reject(FailureCode.NOT_PRIMARY);
+        }
+    }
+
+    @Test
     void longRoundTripCausesNoBatches() {
         List.of(a, b, c).forEach(node -> node.roundTripMillis = 250);
         startReads(namespace, 1);
@@ -388,5 +406,16 @@ class CongestionTest extends ScriptedTest {
         while (respondToBatch() > 0) {}
 
         reads.forEach(ScriptedCluster::getValue);
+    }
+
+    @Test
+    void firstWriteDoesNotWaitForABacklogOfReads() {
+        startReads(namespace, 5000);
+        assertThat(a.takeAll(RANGE)).hasSizeBetween(1, 4999);
+
+        CompletableFuture<Long> put = namespace.putAsync("key", "value");
+        a.takeCommand(Command.BodyCase.PUT).respondWithRevision(2);
+
+        assertThat(getValue(put)).isEqualTo(2);
     }
 }

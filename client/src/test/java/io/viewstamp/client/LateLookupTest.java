@@ -20,6 +20,11 @@ class LateLookupTest {
         ScriptedCluster.Link link = (ScriptedCluster.Link) cluster.connect(address, listener);
         return new Transport.Connection() {
             @Override
+            public void send(byte[] frame) {
+                link.send(frame);
+            }
+
+            @Override
             public void send(MessageLite message) {
                 if (message instanceof Request request && request.hasResolve()) {
                     lookups.add(new ScriptedCluster.Exchange(request, link, cluster.loop));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RoutingTest extends ScriptedTest {
@@ -56,11 +57,49 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void backlogWaitsBehindOneCallWhileEveryMemberRefuses() {
+        List<CompletableFuture<Optional<Entry>>> reads =
+                Stream.generate(() -> namespace.getAsync("key")).limit(10).toList();
+        refuseReads(1000);
+        assertThat(refuseReads(2000)).isEqualTo(1);
+
+        for (int step = 0; step < 1000; step++) {
+            cluster.takeFromAllNodes(RANGE).forEach(read -> read.respond(createRange(1, false)));
+            loop.advanceMillis(1);
+        }
+        assertThat(reads).allMatch(read -> getValue(read).isEmpty());
+    }
+
+    @Test
+    void backlogDoesNotWaitForAProbeThatIsNoLongerRefused() {
+        for (int index = 0; index < 10; index++) {
+            startRead();
+        }
+        refuseReads(3000);
+
+        loop.advanceMillis(2000);
+
+        assertThat(cluster.takeFromAllNodes(RANGE)).hasSizeGreaterThanOrEqualTo(10);
+    }
+
+    /** Returns the highest number of reads that were in flight at once. */
+    private int refuseReads(int durationMillis) {
+        int maxReadCount = 0;
+        for (int step = 0; step < durationMillis; step++) {
+            List<ScriptedCluster.Exchange> reads = cluster.takeFromAllNodes(RANGE);
+            maxReadCount = Math.max(maxReadCount, reads.size());
+            reads.forEach(read -> read.reject(FailureCode.NOT_PRIMARY));
+            loop.advanceMillis(1);
+        }
+        return maxReadCount;
+    }
+
+    @Test
     void silentPrimaryIsLeftAfterAnUnansweredPing() {
         readFrom(a);
         a.silent = true;
         startRead();
-        loop.advanceMillis(49);
+        loop.advanceMillis(79);
         assertThat(b.inbox).isEmpty();
         loop.advanceMillis(1);
         answerRead(b);
@@ -80,7 +119,7 @@ class RoutingTest extends ScriptedTest {
             readFrom(a);
             loop.advanceMillis(1000);
         }
-        readDuringPause(60);
+        readDuringPause(90);
         assertThat(b.takeAll(RANGE)).hasSize(1);
         assertThat(c.inbox).isEmpty();
     }

@@ -2,6 +2,7 @@ package io.viewstamp.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.AdminResponse;
@@ -286,6 +287,15 @@ final class ScriptedCluster implements Transport {
         Link(Node node, Listener listener) {
             this.node = node;
             this.listener = listener;
+        }
+
+        @Override
+        public void send(byte[] frame) {
+            try {
+                send(Request.parseFrom(frame));
+            } catch (InvalidProtocolBufferException e) {
+                throw new AssertionError(e);
+            }
         }
 
         @Override

@@ -99,6 +99,23 @@ class SpreadTest extends ScriptedTest {
     }
 
     @Test
+    void callsAndWatchesLeaveASickMemberUntilAnotherMemberOmitsIt() {
+        watchNodes.clear();
+        for (Node sender : List.of(a, b)) {
+            sender.announceRoute(cluster.route.toBuilder().addSickNodes(c.name).build());
+        }
+        assertThat(readForSeconds(1)).doesNotContain(c);
+        assertThat(watchNodes).hasSize(Collections.frequency(preferredNodes, c)).doesNotContain(c);
+
+        announceView(c, 0);
+        assertThat(readForSeconds(60)).doesNotContain(c);
+
+        announceView(a, 0);
+        announceView(b, 0);
+        assertThat(readForSeconds(20)).isEqualTo(preferredNodes);
+    }
+
+    @Test
     void clientsWithOnlyAStreamSpreadToo() {
         List<Node> firstNodes = new ArrayList<>(Collections.nCopies(CLIENT_COUNT, a));
         for (int seed = 0; seed < CLIENT_COUNT; seed++) {
@@ -135,6 +152,52 @@ class SpreadTest extends ScriptedTest {
 
         assertThat(readForSeconds(1)).containsOnly(a);
         assertThat(a.connectCount).isEqualTo(connectCount);
+    }
+
+    /** Each client reads once a second. Node c answers after {@code delayMillis}, and the others at once. */
+    private void readWithSlowMember(int secondCount, long delayMillis) {
+        c.roundTripMillis = delayMillis;
+        for (int second = 0; second < secondCount; second++) {
+            for (Namespace target : namespaces) {
+                var unused = target.getAsync("key");
+            }
+            answerReadsForSeconds(1);
+        }
+        c.roundTripMillis = 0;
+        answerReadsForSeconds(3);
+    }
+
+    private void answerReadsForSeconds(int secondCount) {
+        for (int step = 0; step < 10 * secondCount; step++) {
+            nodes.forEach(node -> node.takeAll(RANGE).forEach(read -> read.respond(createRange(1, false))));
+            confirmWatches();
+            loop.advanceMillis(100);
+        }
+    }
+
+    @Test
+    void clientsLeaveAnOverloadedMemberGraduallyAndForGood() {
+        int connectCount = a.connectCount + b.connectCount + c.connectCount;
+        int clientCount = Collections.frequency(preferredNodes, c);
+
+        readWithSlowMember(12, 450);
+
+        List<Node> readNodes = readForSeconds(60);
+        assertThat(Collections.frequency(readNodes, c)).isBetween(clientCount / 4, clientCount * 3 / 4);
+        assertThat(readForSeconds(60)).isEqualTo(readNodes);
+        for (int index = 0; index < CLIENT_COUNT; index++) {
+            if (!preferredNodes.get(index).equals(c)) {
+                assertThat(readNodes.get(index)).isEqualTo(preferredNodes.get(index));
+            }
+        }
+        assertThat(a.connectCount + b.connectCount + c.connectCount).isEqualTo(connectCount);
+    }
+
+    @Test
+    void clientsStayWithAMemberThatIsSlightlySlower() {
+        readWithSlowMember(30, 150);
+
+        assertThat(readForSeconds(30)).isEqualTo(preferredNodes);
     }
 
     @Test

@@ -15,12 +15,16 @@ public final class LongDeque {
     private static final int SMALL_PAGE_LENGTH = 16;
 
     private static final int MIN_SLOT_COUNT = 2;
+    private static final long[] NO_PAGE = {};
 
     /** The length is a power of two, and a page's slot is its number modulo that length. Null until first used. */
     private long[][] pages = new long[MIN_SLOT_COUNT][];
 
     /** By slot; false if the page is absent, or if a copy may read it. */
     private boolean[] isWritable = new boolean[MIN_SLOT_COUNT];
+
+    /** The writable page of the last element, or no page. Most appends then touch no other array. */
+    private long[] lastPage = NO_PAGE;
 
     private long firstIndex;
     private long endIndex;
@@ -51,7 +55,8 @@ public final class LongDeque {
         int slot = getSlot(index);
         int position = (int) index & (PAGE_LENGTH - 1);
         if (!isWritable[slot] || position >= pages[slot].length) {
-            long[] page = pages[slot] == null ? new long[0] : pages[slot];
+            lastPage = NO_PAGE;
+            long[] page = pages[slot] == null ? NO_PAGE : pages[slot];
             int length = index >= 0 && index < SMALL_PAGE_LENGTH ? SMALL_PAGE_LENGTH : PAGE_LENGTH;
             pages[slot] = Arrays.copyOf(page, Math.max(page.length, length));
             isWritable[slot] = true;
@@ -60,16 +65,24 @@ public final class LongDeque {
     }
 
     public void addLast(long value) {
+        int position = (int) endIndex & (PAGE_LENGTH - 1);
+        if (position > 0 && position < lastPage.length) {
+            lastPage[position] = value;
+            endIndex++;
+            return;
+        }
         if (countPages() > pages.length) {
             resize(pages.length * 2);
         }
         set(endIndex++, value);
+        lastPage = pages[getSlot(endIndex - 1)];
     }
 
     /** Removes the elements at {@code index} and above. */
     public void removeFrom(long index) {
         Objects.checkFromToIndex(index - firstIndex, getSize(), getSize());
         endIndex = index;
+        lastPage = NO_PAGE;
     }
 
     public void removeBefore(long index) {
@@ -87,11 +100,16 @@ public final class LongDeque {
         copy.pages = pages.clone();
         copy.isWritable = new boolean[pages.length];
         Arrays.fill(isWritable, false);
+        lastPage = NO_PAGE;
         return copy;
     }
 
     private int getSlot(long index) {
-        Objects.checkIndex(index - firstIndex, endIndex - firstIndex);
+        // Objects.checkIndex is a call under the nodes' compiler options.
+        if (index < firstIndex || index >= endIndex) {
+            throw new IndexOutOfBoundsException(
+                    "index=" + index + " is outside firstIndex=" + firstIndex + " to endIndex=" + endIndex);
+        }
         return (int) (index >> PAGE_SHIFT) & (pages.length - 1);
     }
 
@@ -110,5 +128,6 @@ public final class LongDeque {
         }
         pages = resizedPages;
         isWritable = resizedWritable;
+        lastPage = NO_PAGE;
     }
 }

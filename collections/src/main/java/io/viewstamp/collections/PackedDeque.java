@@ -30,6 +30,13 @@ public final class PackedDeque {
     /** Runs of elements that were not copied, by the index of the first. They take offsets, but no chunks. */
     private final NavigableMap<Long, List<byte[]>> referencedRuns = new TreeMap<>();
 
+    // The first and the last of the offsets, so that an append reads no old page of them.
+    private long firstOffset;
+    private long endOffset;
+
+    /** The chunk that contains {@link #endOffset}, if the last change has written to it. */
+    private byte[] lastChunk = UNALLOCATED;
+
     private int openSnapshotCount;
 
     /** A snapshot may read the bytes below this offset, so they are neither overwritten nor returned to the pool. */
@@ -38,13 +45,18 @@ public final class PackedDeque {
     private long retainedBytes;
 
     public PackedDeque(long firstIndex) {
-        this(new LongDeque(firstIndex), new ArrayList<>());
+        offsets = new LongDeque(firstIndex);
+        chunks = new ArrayList<>();
         offsets.addLast(0);
     }
 
-    private PackedDeque(LongDeque offsets, List<byte[]> chunks) {
-        this.offsets = offsets;
-        this.chunks = chunks;
+    /** Shares the chunks of {@code original}. */
+    private PackedDeque(PackedDeque original) {
+        offsets = original.offsets.copy();
+        chunks = new ArrayList<>(original.chunks);
+        firstOffset = original.firstOffset;
+        endOffset = original.endOffset;
+        original.referencedRuns.forEach((firstIndex, run) -> referencedRuns.put(firstIndex, new ArrayList<>(run)));
     }
 
     public long getFirstIndex() {
@@ -58,7 +70,7 @@ public final class PackedDeque {
 
     /** Returns the total length of the elements at {@code index} and above. */
     public long getBytesFrom(long index) {
-        return offsets.get(getEndIndex()) - offsets.get(index);
+        return endOffset - (index == getFirstIndex() ? firstOffset : offsets.get(index));
     }
 
     public byte[] get(long index) {
@@ -100,9 +112,19 @@ public final class PackedDeque {
     }
 
     public void addLast(byte[] element) {
-        long offset = offsets.get(getEndIndex());
-        int chunkIndex = getChunkIndex(offset);
-        int position = (int) (offset % CHUNK_BYTES);
+        int position = (int) (endOffset % CHUNK_BYTES);
+        if (element.length < lastChunk.length - position) {
+            System.arraycopy(element, 0, lastChunk, position, element.length);
+        } else {
+            copyIntoChunks(element);
+        }
+        endOffset += element.length;
+        offsets.addLast(endOffset);
+    }
+
+    private void copyIntoChunks(byte[] element) {
+        int chunkIndex = getChunkIndex(endOffset);
+        int position = (int) (endOffset % CHUNK_BYTES);
         for (int copiedBytes = 0; copiedBytes < element.length; position = 0) {
             if (chunkIndex == chunks.size()) {
                 chunks.add(UNALLOCATED);
@@ -110,7 +132,7 @@ public final class PackedDeque {
             int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
             byte[] chunk = chunks.get(chunkIndex);
             if (chunk.length < position + length) {
-                byte[] larger = offset + element.length <= SMALL_CHUNK_BYTES
+                byte[] larger = endOffset + element.length <= SMALL_CHUNK_BYTES
                         ? new byte[SMALL_CHUNK_BYTES]
                         : ChunkPool.acquireChunk();
                 System.arraycopy(chunk, 0, larger, 0, chunk.length);
@@ -119,7 +141,8 @@ public final class PackedDeque {
             System.arraycopy(element, copiedBytes, chunks.get(chunkIndex++), position, length);
             copiedBytes += length;
         }
-        offsets.addLast(offset + element.length);
+        int lastIndex = getChunkIndex(endOffset + element.length);
+        lastChunk = lastIndex < chunks.size() ? chunks.get(lastIndex) : UNALLOCATED;
     }
 
     /** Adds {@code element} without copying it. It must not change while it is in this deque. */
@@ -129,7 +152,8 @@ public final class PackedDeque {
         referencedRuns
                 .computeIfAbsent(run == null ? index : run.getKey(), _ -> new ArrayList<>())
                 .add(element);
-        long endOffset = offsets.get(index) + element.length;
+        endOffset += element.length;
+        lastChunk = UNALLOCATED;
         offsets.addLast(endOffset);
         while (chunks.size() < getChunkIndex(endOffset)) {
             chunks.add(UNALLOCATED);
@@ -154,18 +178,20 @@ public final class PackedDeque {
             referencedRuns.remove(index);
         }
         offsets.removeFrom(index + 1);
+        endOffset = offset;
+        lastChunk = UNALLOCATED;
         while (chunks.size() > getChunkIndex(offset) + 1) {
             ChunkPool.releaseChunk(chunks.removeLast());
         }
     }
 
     public void removeBefore(long index) {
-        retainedBytes += Math.max(0, Math.min(sharedEndOffset, offsets.get(index)) - offsets.get(getFirstIndex()));
+        retainedBytes += Math.max(0, Math.min(sharedEndOffset, offsets.get(index)) - firstOffset);
         if (!referencedRuns.isEmpty()) {
             removeReferencesBefore(index);
         }
         List<byte[]> removedChunks = chunks.subList(0, getChunkIndex(offsets.get(index)));
-        long chunkOffset = offsets.get(getFirstIndex()) / CHUNK_BYTES * CHUNK_BYTES;
+        long chunkOffset = firstOffset / CHUNK_BYTES * CHUNK_BYTES;
         for (byte[] chunk : removedChunks) {
             if (chunkOffset >= sharedEndOffset) {
                 ChunkPool.releaseChunk(chunk);
@@ -174,6 +200,7 @@ public final class PackedDeque {
         }
         removedChunks.clear();
         offsets.removeBefore(index);
+        firstOffset = offsets.get(index);
     }
 
     private void removeReferencesBefore(long index) {
@@ -186,16 +213,14 @@ public final class PackedDeque {
     }
 
     private int getChunkIndex(long offset) {
-        return (int) (offset / CHUNK_BYTES - offsets.get(getFirstIndex()) / CHUNK_BYTES);
+        return (int) (offset / CHUNK_BYTES - firstOffset / CHUNK_BYTES);
     }
 
     /** Captures the current elements without copying their bytes. */
     public Snapshot takeSnapshot() {
         openSnapshotCount++;
-        sharedEndOffset = offsets.get(getEndIndex());
-        PackedDeque copy = new PackedDeque(offsets.copy(), new ArrayList<>(chunks));
-        referencedRuns.forEach((firstIndex, run) -> copy.referencedRuns.put(firstIndex, new ArrayList<>(run)));
-        return new Snapshot(copy);
+        sharedEndOffset = endOffset;
+        return new Snapshot(new PackedDeque(this));
     }
 
     /** Elements that any thread may read while the deque changes. */

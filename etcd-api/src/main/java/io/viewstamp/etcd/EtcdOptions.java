@@ -2,6 +2,7 @@ package io.viewstamp.etcd;
 
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.security.AuditLog;
 import io.viewstamp.security.NodeSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ public record EtcdOptions(
         int eventLoopCount,
         ResourceBudget bufferBudget,
         ConnectionBudget connectionBudget,
-        @Nullable NodeSecurity security) {
+        @Nullable NodeSecurity security,
+        AuditLog auditLog) {
     public EtcdOptions {
         listeners = List.copyOf(listeners);
     }

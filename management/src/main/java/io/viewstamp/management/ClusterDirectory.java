@@ -32,7 +32,7 @@ public interface ClusterDirectory {
     /** Returns false if the failure detector or the gossip layer currently considers {@code node} failed. */
     boolean isReachable(String node);
 
-    /** Also returns true for a node that counts as failed only while its slow disk syncs. */
+    /** Also returns true for a node that counts as failed only because of a slow disk or a starved event loop. */
     boolean isResponding(String node);
 
     /** Returns true if the process of {@code node} appears to run, even with a stalled disk or event loop. */
@@ -40,7 +40,7 @@ public interface ClusterDirectory {
 
     ClusterHealth getHealth();
 
-    /** Returns true if this node's heartbeats report a stalled disk or event loop. */
+    /** Returns true if this node's heartbeats report a stalled disk, or a stalled or starved event loop. */
     boolean isOwnNodeStalled();
 
     /**
@@ -49,11 +49,11 @@ public interface ClusterDirectory {
      *
      * @return fewer than {@code replicaCount} nodes if too few are alive and accept a replica of {@code replicaBytes}
      */
-    List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes);
+    List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes, PlacementConstraints constraints);
 
     /** Chooses the members of an empty group. */
     default List<String> chooseMembers(String namespace, int replicaCount) {
-        return chooseMembers(namespace, replicaCount, 0);
+        return chooseMembers(namespace, replicaCount, 0, PlacementConstraints.NONE);
     }
 
     /**

@@ -32,7 +32,8 @@ public record LocalReplica(
         long copyBytes,
         boolean loading,
         long requestCount,
-        int featureLevel) {
+        int featureLevel,
+        PlacementConstraints constraints) {
 
     /** Returns how the member {@code ownName} watches another member. A group of five can lose its primary and the successor at once. */
     public Watch getWatch(String ownName, String member) {

@@ -33,7 +33,7 @@ public interface Manager extends ClusterDirectory, PlacementControl {
     void onPeerRefused(String node);
 
     /** {@code node} has answered {@link ManagerHost#sendLinkProbe}. */
-    void onLinkProbeResponse(String node, ProbeResponse response);
+    void onLinkProbeResponse(String node, long sentNanos);
 
     /**
      * A local replica started or changed. If the group's descriptor is known, a later epoch and a new primary are

@@ -1,6 +1,7 @@
 package io.viewstamp.management;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -43,6 +44,9 @@ public interface ManagerHost {
     /** Returns the longest time for which another event loop of this node has not run. */
     long getLoopStallNanos();
 
+    /** Returns one sample for each event loop that serves replicas, always in the same order. There is at least one. */
+    List<LoopSample> sampleLoops();
+
     /**
      * Sends a probe over a connection that the replicas use, for {@link Manager#onLinkProbeResponse}. It may be lost.
      *
@@ -80,8 +84,8 @@ public interface ManagerHost {
     /** The verdicts, which may concern this node too, have changed. */
     void onHealthChanged(ClusterHealth health);
 
-    /** {@code nodes}, which may include this one, run and complete syncs, but so slowly that they are at times unreachable. */
-    void onSlowDiskNodesChanged(Set<String> nodes);
+    /** {@code nodes}, which may include this one, run, but their disks or event loops are so slow that they are at times unreachable. */
+    void onSlowNodesChanged(Set<String> nodes);
 
     /** A group's descriptor or primary hint was restored or changed; see {@link Manager#findPrimaryHint}. */
     void onGroupChanged(GroupDescriptor descriptor);

@@ -25,6 +25,7 @@ public record ManagerSettings(
         long diskId,
         String address,
         String zone,
+        List<String> labels,
         List<String> serviceAddresses,
         List<String> seeds,
         Duration replacementTimeout,
@@ -36,6 +37,7 @@ public record ManagerSettings(
 
     public ManagerSettings {
         serviceAddresses = List.copyOf(serviceAddresses);
+        labels = List.copyOf(labels);
         seeds = List.copyOf(seeds);
         if (failureTimeout.toMillis() < 40) {
             throw new IllegalArgumentException("failureTimeout=" + failureTimeout + " must be at least 40 ms");
@@ -48,6 +50,7 @@ public record ManagerSettings(
             long diskId,
             String address,
             String zone,
+            List<String> labels,
             List<String> serviceAddresses,
             List<String> seeds,
             Duration replacementTimeout) {
@@ -56,6 +59,7 @@ public record ManagerSettings(
                 diskId,
                 address,
                 zone,
+                labels,
                 serviceAddresses,
                 seeds,
                 replacementTimeout,

@@ -13,6 +13,7 @@ public record Member(
         String name,
         String address,
         String zone,
+        List<String> labels,
         List<String> serviceAddresses,
         long processId,
         State state,

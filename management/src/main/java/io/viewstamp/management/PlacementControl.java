@@ -9,7 +9,8 @@ public interface PlacementControl {
      *
      * @return a list of another size than {@code replicaCount} if the group is unknown or too few nodes accept replicas
      */
-    List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel, long replicaBytes);
+    List<String> chooseResizedMembers(
+            long groupId, int replicaCount, int featureLevel, long replicaBytes, PlacementConstraints constraints);
 
     /** Returns the version of the latest {@link #setBalancerPaused}, or 0. */
     long getBalancerVersion();

@@ -13,7 +13,9 @@ class FeatureLevelTest {
     @Test
     void repairBalancingAndResizeSkipOutdatedNode() {
         TestNode outdatedNode = addOutdatedNode();
-        assertThat(cluster.getNode(1).manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0))
+        assertThat(cluster.getNode(1)
+                        .manager
+                        .chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0, PlacementConstraints.NONE))
                 .hasSize(5)
                 .doesNotContain(outdatedNode.name);
 

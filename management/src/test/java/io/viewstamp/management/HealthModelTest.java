@@ -23,6 +23,13 @@ class HealthModelTest {
         cluster.runFor(ofSeconds(15));
     }
 
+    private void startBusyCluster(double cpuShare) {
+        startCluster(5);
+        cluster.getRunningNodes().forEach(node -> node.cpuShare = cpuShare);
+        cluster.runUntilStable(ofMinutes(2));
+        cluster.runFor(ofSeconds(10));
+    }
+
     private boolean isSickOnAllNodes(String node) {
         return cluster.getRunningNodes().stream()
                 .allMatch(observer -> observer.manager.getHealth().isSick(node));
@@ -126,6 +133,93 @@ class HealthModelTest {
         cluster.runFor(ofSeconds(20));
         node.loopDelayNanos = DELAY_NANOS;
         cluster.runUntil(ofSeconds(3), () -> isSickOnAllNodes("n1"));
+    }
+
+    @Test
+    void loopThatIsLateWithItsUsualShareOfACoreIsNotSick() {
+        startBusyCluster(0.4);
+        cluster.getNode(1).cpuShare = 0.35;
+        cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
+        assertNoVerdictOrMoveDuring(ofMinutes(1));
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
+    void starvedNodeFailsWithinHalfASecondAndThenGetsAVerdict() {
+        startBusyCluster(0.8);
+        TestNode node = cluster.getNode(1);
+        node.cpuShare = 0.05;
+        node.loopDelayNanos = ofMillis(300).toNanos();
+
+        cluster.runUntil(ofMillis(500), () -> !cluster.getNode(0).manager.isReachable("n1"));
+        cluster.runUntil(ofSeconds(3), () -> isSickOnAllNodes("n1"));
+        node.loopDelayNanos = 0;
+        cluster.runUntil(ofSeconds(2), () -> cluster.getNode(0).manager.isReachable("n1"));
+    }
+
+    @Test
+    void loopWithAThirdOfItsCpuTimeGetsAVerdictButDoesNotFail() {
+        startBusyCluster(0.8);
+        cluster.getNode(1).cpuShare = 0.27;
+        cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
+        cluster.runUntil(ofSeconds(3), () -> isSickOnAllNodes("n1"));
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
+    void nodeThatSharesACoreDoesNotFailWithAThirdOfItsUsualShare() {
+        startBusyCluster(0.2);
+        cluster.getNode(1).cpuShare = 0.07;
+        cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
+    void noNodeFailsWhileAllAreStarved() {
+        startBusyCluster(0.8);
+        for (TestNode node : cluster.getRunningNodes()) {
+            node.cpuShare = 0.05;
+            node.loopDelayNanos = ofMillis(300).toNanos();
+        }
+        assertNoVerdictOrMoveDuring(ofMinutes(1));
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
+    void busyButPromptLoopDoesNotExcuseACongestedLink() {
+        startBusyCluster(0.8);
+        cluster.linkDelays = (from, _) -> from.index == 1 ? DELAY_NANOS : 0;
+        cluster.runUntil(ofSeconds(3), () -> isSickOnAllNodes("n1"));
+    }
+
+    @Test
+    void verdictsEndWhileNodesAreSlowInTurn() {
+        startCluster(30);
+        for (int index = 0; index < 15; index++) {
+            cluster.getNode(index).loopDelayNanos = DELAY_NANOS;
+            cluster.runFor(ofSeconds(4));
+            cluster.getNode(index).loopDelayNanos = 0;
+            cluster.runFor(ofSeconds(4));
+        }
+        assertThat(cluster.getNode(29).everSickNodes).hasSizeBetween(4, 5);
+        assertThat(cluster.getNode(29).impairedNodes).isEmpty();
+
+        cluster.runFor(ofMinutes(3));
+        cluster.getNode(20).loopDelayNanos = DELAY_NANOS;
+        cluster.runUntil(ofSeconds(3), () -> isSickOnAllNodes("n20"));
+    }
+
+    @Test
+    void oneLateResponseDoesNotDelayTheDetectionOfAFailure() {
+        startCluster(3);
+        cluster.linkDelays = (_, _) -> ofMillis(250).toNanos();
+        cluster.runFor(ofMillis(450));
+        cluster.linkDelays = (_, _) -> 0;
+        cluster.runFor(ofSeconds(1));
+
+        cluster.getNode(1).pauseFor(ofSeconds(5));
+        cluster.runUntil(ofMillis(500), () -> !cluster.getNode(0).manager.isReachable("n1"));
     }
 
     @Test

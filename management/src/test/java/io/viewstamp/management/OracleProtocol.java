@@ -184,7 +184,8 @@ final class OracleProtocol {
                 replica.copyBytes(),
                 replica.loading(),
                 group == null ? 0 : (long) group.requestCount,
-                replica.featureLevel());
+                replica.featureLevel(),
+                PlacementConstraints.NONE);
     }
 
     private void reconfigureGroup(TestNode node, Group group, long expectedEpoch, List<String> members) {
@@ -294,7 +295,8 @@ final class OracleProtocol {
                 storedBytes,
                 node.loading,
                 0,
-                TestNode.CURRENT_LEVEL);
+                TestNode.CURRENT_LEVEL,
+                PlacementConstraints.NONE);
         if (!replica.equals(node.replicas.put(replica.groupId(), replica))) {
             // The next collection reports a request count or a removal only as a change from this report.
             node.collectedReports.put(replica.groupId(), replica);

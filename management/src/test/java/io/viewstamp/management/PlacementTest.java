@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
     @ParameterizedTest
@@ -135,8 +136,8 @@ class PlacementTest {
         manager.setBalancerPaused(true);
         reachTarget(cluster, listOtherNodes(cluster).subList(0, 3));
         assertThat(cluster.protocol.reconfigurationCount).isEqualTo(3);
-        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0));
-        reachTarget(cluster, manager.chooseResizedMembers(1, 3, TestNode.CURRENT_LEVEL, 0));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0, PlacementConstraints.NONE));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 3, TestNode.CURRENT_LEVEL, 0, PlacementConstraints.NONE));
         assertThat(cluster.protocol.reconfigurationCount).isEqualTo(5);
         reachTarget(cluster, listOtherNodes(cluster).subList(0, 5));
         reachTarget(cluster, listOtherNodes(cluster).subList(0, 3));
@@ -159,7 +160,7 @@ class PlacementTest {
         TestCluster cluster = TestCluster.create(11, 5, 1);
         OracleProtocol.Group group = cluster.protocol.groups.get(1L);
         Manager manager = cluster.nodes.get(group.primary).manager;
-        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0, PlacementConstraints.NONE));
         List<String> target = group.descriptor.members().subList(0, 3);
         TestNode unreachable = cluster.nodes.get(target.getLast());
         unreachable.kill();
@@ -194,7 +195,7 @@ class PlacementTest {
         TestCluster cluster = TestCluster.create(13, 7, 1);
         OracleProtocol.Group group = cluster.protocol.groups.get(1L);
         Manager manager = cluster.nodes.get(group.primary).manager;
-        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0, PlacementConstraints.NONE));
         String running = group.descriptor.members().get(1);
         String dead = group.descriptor.members().get(2);
         cluster.nodes.get(dead).kill();
@@ -206,9 +207,10 @@ class PlacementTest {
         cluster.runUntil(ofSeconds(8), () -> !group.descriptor.members().contains(running));
     }
 
-    @Test
-    void largeGroupsAreSpread() {
-        TestCluster cluster = TestCluster.create(7, 12, 40);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void largeGroupsAreSpread(long seed) {
+        TestCluster cluster = TestCluster.create(seed, 12, 40);
         cluster.getNode(0)
                 .replicas
                 .keySet()
@@ -217,8 +219,12 @@ class PlacementTest {
         IntSummaryStatistics gibibytes = cluster.summarizeMembers(member -> (int) (member.storedBytes() >> 30));
         System.out.printf("GiB per node %s; replicas %s%n", gibibytes, cluster.summarizeMembers(Member::replicaCount));
         // A large replica weighs 5 and the mean node 26, so a node keeps 6 of them at most.
-        assertThat(gibibytes.getMax()).as("node 0 started with 11 GiB").isLessThanOrEqualTo(6);
-        assertThat(gibibytes.getMin()).isGreaterThanOrEqualTo(3);
+        assertThat(gibibytes.getMax()).as("node 0 started with 11 or 12 GiB").isLessThanOrEqualTo(6);
+        assertThat(gibibytes.getMin()).isGreaterThanOrEqualTo(2);
+        // A node with only 2 large replicas must have more small ones instead.
+        IntSummaryStatistics weights =
+                cluster.summarizeMembers(member -> member.replicaCount() + 4 * (int) (member.storedBytes() >> 30));
+        assertThat((double) weights.getMin()).isGreaterThan(weights.getAverage() - 2.5);
     }
 
     @Test

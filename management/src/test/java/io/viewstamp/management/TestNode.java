@@ -38,6 +38,10 @@ final class TestNode implements ManagerHost {
     long loopDelayNanos;
     boolean loading;
     boolean saturated;
+
+    /** The share of a core that the loop uses unless it is {@link #saturated}. */
+    double cpuShare;
+
     long eventsPerSecond;
     int featureLevel = CURRENT_LEVEL;
     int clusterFeatureLevel;
@@ -52,6 +56,8 @@ final class TestNode implements ManagerHost {
     private final ArrayDeque<Runnable> unreadMessages = new ArrayDeque<>();
     private boolean paused;
     private int runNumber;
+    private LoopSample loopSample = new LoopSample(0, 0, 0);
+    private long loopSampleNanos;
 
     TestNode(TestCluster cluster, int index) {
         this.cluster = cluster;
@@ -70,6 +76,7 @@ final class TestNode implements ManagerHost {
                 diskId,
                 address,
                 zone,
+                List.of(),
                 List.of(),
                 List.of("address-0", "address-1"),
                 REPLACEMENT_TIMEOUT,
@@ -182,6 +189,17 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
+    public List<LoopSample> sampleLoops() {
+        long elapsedNanos = cluster.nowNanos - loopSampleNanos;
+        loopSampleNanos = cluster.nowNanos;
+        loopSample = new LoopSample(
+                loopDelayNanos,
+                loopSample.cpuNanos() + (saturated ? elapsedNanos : (long) (cpuShare * (double) elapsedNanos)),
+                loopSample.eventCount() + eventsPerSecond * elapsedNanos / 1_000_000_000);
+        return List.of(loopSample);
+    }
+
+    @Override
     public void onReachabilityChanged(String node, boolean reachable) {
         unreachableVerdictCount += reachable ? 0 : 1;
     }
@@ -201,13 +219,7 @@ final class TestNode implements ManagerHost {
     public void sendLinkProbe(String node, int connectionIndex, long sentNanos) {
         TestNode receiver = cluster.nodes.get(node);
         sendProbeMessage(
-                receiver,
-                () -> receiver.sendProbeMessage(
-                        this,
-                        () -> manager.onLinkProbeResponse(
-                                node,
-                                new ProbeResponse(
-                                        sentNanos, saturated || receiver.saturated, receiver.eventsPerSecond))));
+                receiver, () -> receiver.sendProbeMessage(this, () -> manager.onLinkProbeResponse(node, sentNanos)));
     }
 
     private void sendProbeMessage(TestNode receiver, Runnable onReceived) {
@@ -220,7 +232,7 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
-    public void onSlowDiskNodesChanged(Set<String> nodes) {}
+    public void onSlowNodesChanged(Set<String> nodes) {}
 
     @Override
     public void onHealthChanged(ClusterHealth health) {

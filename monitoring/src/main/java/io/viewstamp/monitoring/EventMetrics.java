@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Counts what happens on one node. Every label value is an enum constant, so the number of series is fixed. */
+/** Counts what happens on one node. Outside {@link RequestMetrics}, every label value is an enum constant. */
 @SuppressWarnings({"EnumOrdinal", "ProtocolBufferOrdinal"}) // The ordinals index counters, and are never exported.
 final class EventMetrics implements NodeObserver {
     private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final RequestMetrics requestMetrics = new RequestMetrics();
     private final LoopCounters requests = createCounters(
             "viewstamp_requests_total", "Requests from clients.", "kind", List.of(Request.BodyCase.values()));
     private final LoopCounters failures = createCounters(
@@ -50,6 +51,11 @@ final class EventMetrics implements NodeObserver {
     private enum Direction {
         RECEIVED,
         SENT
+    }
+
+    @Override
+    public RequestMetrics getRequestRecorder() {
+        return requestMetrics;
     }
 
     PrometheusRegistry getRegistry() {

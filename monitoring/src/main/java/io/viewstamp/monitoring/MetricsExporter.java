@@ -61,6 +61,7 @@ final class MetricsExporter {
     Reply createReply(@Nullable NodeHealth health) {
         List<MetricSnapshot> snapshots = new ArrayList<>();
         events.getRegistry().scrape().forEach(snapshots::add);
+        snapshots.addAll(events.getRequestRecorder().createMetrics());
         JvmMetrics.REGISTRY.scrape().forEach(snapshots::add);
         snapshots.add(
                 createGauge("viewstamp_ready", "1 if /ready succeeds.", health != null && health.isReady() ? 1 : 0));

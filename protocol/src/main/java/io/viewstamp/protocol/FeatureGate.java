@@ -9,6 +9,12 @@ public final class FeatureGate {
         if (command.hasExpectedSettingsVersion()) {
             return FeatureLevel.SETTINGS_VERSIONS;
         }
+        if (command.hasConfigure() || command.getActivate().hasConfiguration()) {
+            return FeatureLevel.CONFIGURATIONS;
+        }
+        if (command.getImportKeys().getSequenceNumber() != 0) {
+            return FeatureLevel.SEQUENCED_IMPORTS;
+        }
         if (request.hasGetSettings() || command.getImportKeys().hasShardSet()) {
             return FeatureLevel.STORED_SETTINGS;
         }

@@ -29,6 +29,9 @@ public final class FeatureLevel {
     /** A node of this level accepts confirm_restart, sets replaced replicas aside, and can drop uncommitted entries. */
     public static final int DISK_IDENTITY = 4;
 
+    /** A node with a group of this level cannot be downgraded, so its WAL may use a format that 0.3.0 cannot read. */
+    public static final int INHERITED_WAL_RUNS = 4;
+
     public static final int CURRENT = 4;
 
     // The features of a namespace, each with the level that introduced it.
@@ -131,6 +134,18 @@ public final class FeatureLevel {
 
     /** The entry allocation limits the heap of the state, and nodes exchange reservations and receive windows. */
     public static final int MEMORY_ALLOCATIONS = 4;
+
+    /** The entry of a client's first write can register that client. */
+    public static final int DEFERRED_REGISTRATIONS = 4;
+
+    /** A namespace has a logged {@code NamespaceConfiguration}. */
+    public static final int CONFIGURATIONS = 4;
+
+    /** An import can be a numbered sequence of changes, with deletions and sessions. */
+    public static final int SEQUENCED_IMPORTS = 4;
+
+    /** A node confirms the views of all its backups with one message. */
+    public static final int LINK_ROUNDS = 4;
 
     private FeatureLevel() {}
 

@@ -14,6 +14,9 @@ public final class Limits {
 
     public static final long MIN_SESSION_TTL_MILLIS = 500;
 
+    /** The limit of etcd. */
+    public static final long MAX_SESSION_TTL_MILLIS = 9_000_000_000_000L;
+
     /** Only a session with at most this TTL may campaign or join a shard set. */
     public static final long MAX_CANDIDATE_TTL_MILLIS = 60_000;
 

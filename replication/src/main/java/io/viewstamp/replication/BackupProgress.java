@@ -112,7 +112,7 @@ final class BackupProgress {
         if (joined) {
             return Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS;
         }
-        return (context.host.hasSlowDisk(node) ? SLOW_DISK_JOIN_TIMEOUT_MILLIS : JOIN_TIMEOUT_MILLIS)
+        return (context.host.isSlowNode(node) ? SLOW_DISK_JOIN_TIMEOUT_MILLIS : JOIN_TIMEOUT_MILLIS)
                 .getDelay(context.transitions.getFailedViewCount());
     }
 

@@ -19,7 +19,8 @@ public record Configuration(
         List<String> previousMembers) {
 
     public Configuration {
-        members = List.copyOf(members);
+        // Each message compares names. With a copy per group, each comparison would be two cache misses.
+        members = List.copyOf(members.stream().map(String::intern).toList());
         incarnations = List.copyOf(incarnations);
         previousMembers = List.copyOf(previousMembers);
         if (members.size() % 2 == 0 || new HashSet<>(members).size() != members.size()) {

@@ -44,7 +44,7 @@ final class GroupRecovery {
         proposal = new StartGroupRecovery(context.host.getRandom().nextLong(), context.copyIncarnations());
         votes = new Votes(context);
         ExponentialBackoff timeoutMillis =
-                participants.stream().anyMatch(context.host::hasSlowDisk) ? SLOW_DISK_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
+                participants.stream().anyMatch(context.host::isSlowNode) ? SLOW_DISK_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
         deadlineMillis = context.clock.getMillis() + timeoutMillis.getDelay(failedRoundCount);
         context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_PROPOSED);
     }

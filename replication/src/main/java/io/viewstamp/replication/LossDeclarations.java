@@ -1,6 +1,7 @@
 package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.TransferProbe;
+import java.util.stream.Stream;
 
 /**
  * Maintains {@link Metadata#declaredLost}. A declaration lets a group recovery omit a member, so it must end once that
@@ -32,8 +33,21 @@ final class LossDeclarations {
         context.state.persist();
     }
 
+    void declareLost(String member) {
+        if (!metadata.declaredLost.contains(member)) {
+            metadata.declaredLost = Stream.concat(metadata.declaredLost.stream(), Stream.of(member))
+                    .sorted()
+                    .toList();
+            context.state.persist();
+            context.state.writeChanges();
+        }
+    }
+
     void onMemberReturned(String member) {
-        if (metadata.declaredLost.remove(member)) {
+        if (metadata.declaredLost.contains(member)) {
+            metadata.declaredLost = metadata.declaredLost.stream()
+                    .filter(lost -> !lost.equals(member))
+                    .toList();
             context.state.persist();
         }
     }

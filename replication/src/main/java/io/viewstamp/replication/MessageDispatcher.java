@@ -57,7 +57,9 @@ final class MessageDispatcher {
 
     void dispatch(String sender, Envelope envelope) {
         Message message = envelope.message();
-        context.lossDeclarations.onMemberReturned(sender);
+        if (!metadata.declaredLost.isEmpty()) {
+            context.lossDeclarations.onMemberReturned(sender);
+        }
         // Checkpoint chunks are committed state, so a download continues across views and epochs.
         if (message instanceof CheckpointChunk chunk) {
             if (context.download != null) {
@@ -169,6 +171,7 @@ final class MessageDispatcher {
             context.lossDeclarations.onMemberReturned(member);
         }
         metadata.incarnations[index] = incarnation;
+        context.host.onCrashVectorChanged();
         context.state.persist();
         if (!member.equals(context.self)) {
             transitions.getRole().onIncarnationChanged(member);

@@ -5,7 +5,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.TreeSet;
 
 /** The durable fields of a replica other than its log. Whoever changes one calls {@link ReplicaState#persist}. */
 final class Metadata {
@@ -43,8 +42,8 @@ final class Metadata {
      */
     boolean nextEpochRequiresRecovery;
 
-    /** Members whose state an operator has declared lost in this epoch, and that have not returned since. */
-    final TreeSet<String> declaredLost = new TreeSet<>();
+    /** Members whose state an operator has declared lost in this epoch, and that have not returned since. Sorted. */
+    List<String> declaredLost = List.of();
 
     Metadata(Configuration configuration, Mode mode) {
         this.configuration = configuration;
@@ -59,7 +58,7 @@ final class Metadata {
         lastNormalView = 0;
         incarnations = getInitialIncarnations(next);
         nextEpochRequiresRecovery = false;
-        declaredLost.clear();
+        declaredLost = List.of();
     }
 
     private static long[] getInitialIncarnations(Configuration configuration) {
@@ -77,7 +76,7 @@ final class Metadata {
             output.writeLong(learnerIncarnation);
             output.writeBoolean(stateLost);
             output.writeBoolean(nextEpochRequiresRecovery);
-            MessageCodec.writeNames(List.copyOf(declaredLost), output);
+            MessageCodec.writeNames(declaredLost, output);
         });
     }
 
@@ -94,7 +93,7 @@ final class Metadata {
             metadata.learnerIncarnation = input.readLong();
             metadata.stateLost = input.readBoolean();
             metadata.nextEpochRequiresRecovery = input.readBoolean();
-            metadata.declaredLost.addAll(MessageCodec.readNames(input));
+            metadata.declaredLost = List.copyOf(MessageCodec.readNames(input));
             return metadata;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -27,13 +27,11 @@ final class Primary implements Role {
     /** How much log a lagging backup may keep in memory, so that a short outage needs no checkpoint transfer. */
     private static final int MAX_RETAINED_BYTES = 16 * 1024 * 1024;
 
-    /** Scatters the hash codes of similar node names. */
-    private static final int HASH_MULTIPLIER = 0x9E3779B9;
-
     private final ReplicaContext context;
     private final ReplicaState state;
     private final List<BackupProgress> backups = new ArrayList<>();
     private final ReadRounds readRounds;
+    private final ReadLease readLease;
     private final NoteRounds noteRounds;
     private final WriteWindow writeWindow;
     private @Nullable SummaryCollection summaryCollection;
@@ -45,6 +43,9 @@ final class Primary implements Role {
 
     private boolean serving;
 
+    /** True while the first commit waits for the read leases of earlier primaries. */
+    private boolean commitPostponed;
+
     /** The log ends with a reconfiguration, the last entry of its epoch. */
     private boolean epochEnding;
 
@@ -53,8 +54,9 @@ final class Primary implements Role {
         state = context.state;
         context.getOtherMembers().forEach(member -> backups.add(new BackupProgress(context, member)));
         // All groups of a node rank their backups alike, so that their read rounds share writes.
-        backups.sort(Comparator.comparingInt(backup -> (context.self + backup.node).hashCode() * HASH_MULTIPLIER));
+        backups.sort(Comparator.comparingInt(backup -> Replica.rankBackup(context.self, backup.node)));
         readRounds = new ReadRounds(context, backups);
+        readLease = new ReadLease(context.host, state);
         noteRounds = new NoteRounds(context, backups);
         writeWindow = new WriteWindow(context, backups);
     }
@@ -82,6 +84,10 @@ final class Primary implements Role {
 
     boolean isServing() {
         return serving;
+    }
+
+    boolean holdsReadLease() {
+        return readLease.isValid();
     }
 
     boolean canAppend() {
@@ -175,7 +181,20 @@ final class Primary implements Role {
         return null;
     }
 
+    /** Returns true if the commit number may have advanced. */
+    boolean resumePostponedCommit() {
+        if (!commitPostponed) {
+            return false;
+        }
+        advanceCommit();
+        return !commitPostponed;
+    }
+
     private void advanceCommit() {
+        commitPostponed = !readLease.haveEarlierLeasesEnded();
+        if (commitPostponed) {
+            return;
+        }
         long quorumOpNumber =
                 Quorums.getQuorumValue(state.getDurableOpNumber(), backups, BackupProgress::getDurableOpNumber);
         state.commitThrough(quorumOpNumber);
@@ -227,13 +246,28 @@ final class Primary implements Role {
     }
 
     @Override
+    public boolean tryUseReadLease() {
+        if (!readLease.isValid()) {
+            return false;
+        }
+        if (readRounds.isIdle() && readLease.needsExtension()) {
+            confirmView(readLease.createExtension());
+        }
+        return true;
+    }
+
+    @Override
     public boolean tryStartReadRound(long round) {
+        if (readLease.isEnabled()) {
+            confirmView(readLease.createExtension());
+        }
         confirmView(() -> context.readBarriers.completeRound(round));
         return serving;
     }
 
     @Override
     public void tick() {
+        resumePostponedCommit();
         int responsiveCount = 1;
         for (BackupProgress backup : backups) {
             backup.retransmit();

@@ -4,7 +4,8 @@ import java.util.ArrayDeque;
 
 /**
  * The reads that wait until this replica has executed everything that was committed when they arrived. Each needs a
- * round that began after its arrival, in whichever role, so they outlast view changes and reconfigurations.
+ * round that began after its arrival, in whichever role, so they outlast view changes and reconfigurations. A valid
+ * {@link ReadLease} replaces the round.
  */
 final class ReadBarriers {
     private record Waiter(long round, long arrivalMillis, Runnable action) {}
@@ -41,7 +42,10 @@ final class ReadBarriers {
     }
 
     void flush(Role role) {
-        if (roundNeeded && role.tryStartReadRound(startedRound + 1)) {
+        if (roundNeeded && role.tryUseReadLease()) {
+            roundNeeded = false;
+            completeRound(++startedRound);
+        } else if (roundNeeded && role.tryStartReadRound(startedRound + 1)) {
             roundNeeded = false;
             startedRound++;
         }

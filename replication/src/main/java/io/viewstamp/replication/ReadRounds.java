@@ -4,6 +4,7 @@ import io.viewstamp.replication.Message.ConfirmView;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Confirms, without clocks or disk, that the primary's view is still current. An action waits for a round that began
@@ -13,6 +14,9 @@ import java.util.List;
  * moves to the end of the list. journal/decisions/read-rounds.md compares this with asking all backups.
  */
 final class ReadRounds {
+    /** Above the usual pause of the collector. A group with few reads notices a silent backup only at a tick. */
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private record Waiter(long round, long arrivalMillis, Runnable action) {}
 
     private final ReplicaContext context;
@@ -21,6 +25,10 @@ final class ReadRounds {
     private final RetryTimer retryTimer;
     private long startedRound;
     private long roundAtLastTick;
+
+    /** The last confirmation, or the start of a round after it if none was pending. */
+    private long lastProgressNanos;
+
     private boolean roundNeeded;
     private boolean broadcasting;
 
@@ -49,6 +57,12 @@ final class ReadRounds {
     void flush() {
         if (roundNeeded) {
             roundNeeded = false;
+            long oldestRound = waiters.getFirst().round();
+            if (oldestRound > startedRound) {
+                lastProgressNanos = context.host.getNanoTime();
+            } else if (!broadcasting && context.host.getNanoTime() - lastProgressNanos > SILENCE_TIMEOUT_NANOS) {
+                startBroadcasting(oldestRound);
+            }
             startedRound++;
             sendRound();
             runConfirmed();
@@ -64,14 +78,18 @@ final class ReadRounds {
         if (!overdue) {
             broadcasting = false;
         } else if (!broadcasting) {
-            broadcasting = true;
-            backups.sort(Comparator.comparing(
-                    backup -> backup.askedRound >= oldestRound && backup.confirmedRound < oldestRound));
-            retryTimer.reset();
+            startBroadcasting(oldestRound);
             sendRound();
         } else if (retryTimer.pollExpired()) {
             sendRound();
         }
+    }
+
+    private void startBroadcasting(long oldestRound) {
+        broadcasting = true;
+        backups.sort(Comparator.comparing(
+                backup -> backup.askedRound >= oldestRound && backup.confirmedRound < oldestRound));
+        retryTimer.reset();
     }
 
     private void sendRound() {
@@ -82,7 +100,7 @@ final class ReadRounds {
             if (backup.isJoined() && backup.confirmedRound < startedRound) {
                 backup.askedRound = startedRound;
                 backup.send(request);
-                missingCount -= context.host.isReachable(backup.node) ? 1 : 0;
+                missingCount -= context.host.isReachable(backup.node) && !context.host.isLate(backup.node) ? 1 : 0;
             }
         }
     }
@@ -94,8 +112,12 @@ final class ReadRounds {
 
     private void runConfirmed() {
         long confirmedRound = Quorums.getQuorumValue(startedRound, backups, backup -> backup.confirmedRound);
+        int waiterCount = waiters.size();
         while (!waiters.isEmpty() && waiters.getFirst().round() <= confirmedRound) {
             waiters.removeFirst().action().run();
+        }
+        if (!waiters.isEmpty() && waiters.size() != waiterCount) {
+            lastProgressNanos = context.host.getNanoTime();
         }
     }
 }

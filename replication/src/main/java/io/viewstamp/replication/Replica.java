@@ -79,6 +79,25 @@ public interface Replica {
      */
     void awaitCurrentState(Runnable action);
 
+    /** Returns true if {@link #awaitCurrentState} needs no round at this moment. */
+    boolean holdsReadLease();
+
+    /** As {@link #holdsReadLease}, for a caller that reads the state at once. Extends the lease in time. */
+    boolean tryUseReadLease();
+
+    /** Returns null unless this replica is a normal backup, and would confirm its view at once. */
+    @Nullable
+    BackupView findBackupView();
+
+    /** Returns true if this is the serving primary of {@code view}, and the confirmation of {@code node} completes a round. */
+    boolean formsQuorumWith(String node, BackupView view);
+
+    /** A primary on {@code primary} prefers the confirmations of the backup with the lowest result, in all its groups. */
+    static int rankBackup(String primary, String backup) {
+        // The multiplier scatters the hash codes of similar node names.
+        return (primary + backup).hashCode() * 0x9E3779B9;
+    }
+
     /** Discards the actions of {@link #awaitCurrentState}. May be called from within a call to the host. */
     void discardReads();
 

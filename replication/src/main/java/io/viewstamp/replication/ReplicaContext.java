@@ -143,7 +143,7 @@ final class ReplicaContext {
     /** The disk has proved old or corrupt, so its declarations and its incarnation may be obsolete. */
     void markStateLost() {
         metadata.stateLost = true;
-        metadata.declaredLost.clear();
+        metadata.declaredLost = List.of();
         incarnationForgotten = true;
     }
 

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 public interface ReplicaHost {
     String getNodeName();
 
+    /** Reads the monotonic clock anew in each call. A cached value would let a paused primary use an expired lease. */
     long getNanoTime();
 
     /** Returns a source that is seeded differently in each process. */
@@ -14,6 +15,8 @@ public interface ReplicaHost {
     ReplicaStorage getStorage();
 
     Checkpoints getCheckpoints();
+
+    ReadLeaseSetting getReadLeaseSetting();
 
     /** Sends without blocking; may drop the message. {@link Message#isBulk} selects the state transfer connection. */
     void send(String node, Envelope envelope);
@@ -29,8 +32,13 @@ public interface ReplicaHost {
         return false;
     }
 
-    /** Returns true if the syncs of {@code node} take seconds, but complete. */
-    default boolean hasSlowDisk(String node) {
+    /** Returns true if {@code node} has just been slow to answer, so that a read round should also ask another backup. */
+    default boolean isLate(String node) {
+        return false;
+    }
+
+    /** Returns true if the syncs or the event loops of {@code node} take seconds, but make progress. */
+    default boolean isSlowNode(String node) {
         return false;
     }
 
@@ -83,6 +91,9 @@ public interface ReplicaHost {
 
     /** The epoch, view or status changed, or the epoch's first state arrived. The host may call the replica's getters from here. */
     void onStatusChanged();
+
+    /** A member has a later incarnation, so what its earlier ones have said no longer counts. */
+    default void onCrashVectorChanged() {}
 
     /** Returns true if an old copy of the disk passes as current. It may lose writes, so it causes {@link #onSuperseded}. */
     default boolean isDiskTrusted() {

@@ -2,122 +2,176 @@ package io.viewstamp.replication;
 
 import static io.viewstamp.replication.Invariants.requireAtMost;
 
-import io.viewstamp.collections.LongDeque;
 import io.viewstamp.collections.PackedDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
  * The entries in memory: op-numbers above {@link #getBaseOpNumber}, up to {@link #getOpNumber}. Recent entries are the
  * arrays that messages and storage writes share. Older ones are packed, because they live until the next checkpoint.
+ *
+ * <p>Normal operation asks only about the base, the last packed entry and the recent ones, and so reads no packed data.
  */
 final class ReplicaLog {
     /** Added to each entry's length, so that byte limits also bound the number of entries. */
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
-    // Both are indexed by op-number; the offsets include the base.
-    private LongDeque endOffsets = createOffsets(0);
+    private static final int MIN_RECENT_CAPACITY = 8;
+    private static final byte[] NO_ENTRY = {};
+
     private PackedDeque packedEntries = new PackedDeque(1);
+    private LongFunction<byte[]> packedEntryReader = packedEntries::get;
 
-    private final List<byte[]> recentEntries = new ArrayList<>();
+    // Two rings of equal length, a power of two. The slot of an entry is its op-number modulo that length.
+    private byte[][] recentEntries = new byte[MIN_RECENT_CAPACITY][];
+    private long[] recentEndOffsets = new long[MIN_RECENT_CAPACITY];
 
-    private static LongDeque createOffsets(long baseOpNumber) {
-        var offsets = new LongDeque(baseOpNumber);
-        offsets.addLast(0);
-        return offsets;
-    }
+    private long baseOpNumber;
+    private long packedOpNumber;
+    private long opNumber;
+
+    // The end offsets of those three entries.
+    private long baseOffset;
+    private long packedOffset;
+    private long endOffset;
 
     long getBaseOpNumber() {
-        return endOffsets.getFirstIndex();
+        return baseOpNumber;
     }
 
     long getOpNumber() {
-        return endOffsets.getEndIndex() - 1;
+        return opNumber;
     }
 
-    private long getPackedOpNumber() {
-        return packedEntries.getEndIndex() - 1;
+    byte[] getEntry(long entryOpNumber) {
+        requireAtMost("entry opNumber", entryOpNumber, "opNumber", opNumber);
+        return entryOpNumber <= packedOpNumber
+                ? packedEntries.getOriginal(entryOpNumber)
+                : recentEntries[getSlot(entryOpNumber)];
     }
 
-    byte[] getEntry(long opNumber) {
-        return opNumber <= getPackedOpNumber()
-                ? packedEntries.getOriginal(opNumber)
-                : recentEntries.get(Math.toIntExact(opNumber - getPackedOpNumber() - 1));
+    private int getSlot(long entryOpNumber) {
+        return (int) entryOpNumber & (recentEntries.length - 1);
     }
 
     /** Returns the entries after {@code afterOpNumber} up to {@code lastOpNumber} or about {@code maxBytes}. */
     List<byte[]> getEntries(long afterOpNumber, long lastOpNumber, long maxBytes) {
-        long startOffset = endOffsets.get(afterOpNumber);
         var selected = new ArrayList<byte[]>(Math.clamp(lastOpNumber - afterOpNumber, 0, 256));
-        for (long opNumber = afterOpNumber + 1; opNumber <= lastOpNumber; opNumber++) {
-            selected.add(getEntry(opNumber));
-            if (endOffsets.get(opNumber) - startOffset >= maxBytes) {
+        long selectedBytes = 0;
+        for (long next = afterOpNumber + 1; next <= lastOpNumber; next++) {
+            byte[] entry = getEntry(next);
+            selected.add(entry);
+            selectedBytes += entry.length + ENTRY_OVERHEAD_BYTES;
+            if (selectedBytes >= maxBytes) {
                 break;
             }
         }
         return selected;
     }
 
-    /** Returns the size of the entries after {@code opNumber}, or the maximum value if some of them are dropped. */
-    long getBytesAfter(long opNumber) {
-        if (opNumber < getBaseOpNumber()) {
-            return Long.MAX_VALUE;
-        }
-        return endOffsets.get(getOpNumber()) - endOffsets.get(Math.min(opNumber, getOpNumber()));
+    /** Returns the size of the entries after {@code afterOpNumber}, or the maximum value if some of them are dropped. */
+    long getBytesAfter(long afterOpNumber) {
+        return afterOpNumber < baseOpNumber ? Long.MAX_VALUE : endOffset - getEndOffset(afterOpNumber);
     }
 
-    /** Returns a byte position that grows with {@code opNumber}, and is that of the base for a dropped entry. */
-    long getEndOffset(long opNumber) {
-        return endOffsets.get(Math.clamp(opNumber, getBaseOpNumber(), getOpNumber()));
+    /** Returns a byte position that grows with {@code entryOpNumber}, and is that of the base for a dropped entry. */
+    long getEndOffset(long entryOpNumber) {
+        if (entryOpNumber >= opNumber) {
+            return endOffset;
+        } else if (entryOpNumber > packedOpNumber) {
+            return recentEndOffsets[getSlot(entryOpNumber)];
+        } else if (entryOpNumber == packedOpNumber) {
+            return packedOffset;
+        } else if (entryOpNumber <= baseOpNumber) {
+            return baseOffset;
+        }
+        return packedOffset
+                - packedEntries.getBytesFrom(entryOpNumber + 1)
+                - (packedOpNumber - entryOpNumber) * ENTRY_OVERHEAD_BYTES;
     }
 
     void append(byte[] entry) {
-        endOffsets.addLast(endOffsets.get(getOpNumber()) + entry.length + ENTRY_OVERHEAD_BYTES);
-        recentEntries.add(entry);
+        if (opNumber - packedOpNumber == recentEntries.length) {
+            resizeRings(2 * recentEntries.length);
+        }
+        endOffset += entry.length + ENTRY_OVERHEAD_BYTES;
+        int slot = getSlot(++opNumber);
+        recentEntries[slot] = entry;
+        recentEndOffsets[slot] = endOffset;
     }
 
-    /** Packs the entries up to {@code opNumber}, which can then no longer be truncated. */
-    void packThrough(long opNumber) {
-        moveToPacked(opNumber, packedEntries::addLast);
+    private void resizeRings(int capacity) {
+        byte[][] entries = new byte[capacity][];
+        long[] endOffsets = new long[capacity];
+        for (long next = packedOpNumber + 1; next <= opNumber; next++) {
+            entries[(int) next & (capacity - 1)] = recentEntries[getSlot(next)];
+            endOffsets[(int) next & (capacity - 1)] = recentEndOffsets[getSlot(next)];
+        }
+        recentEntries = entries;
+        recentEndOffsets = endOffsets;
+    }
+
+    /** Returns the memory that a burst or a stored log has taken. */
+    void shrinkRings() {
+        if (recentEntries.length > 16 * Math.max(MIN_RECENT_CAPACITY, opNumber - packedOpNumber)) {
+            resizeRings(4 * Integer.highestOneBit((int) Math.max(MIN_RECENT_CAPACITY, opNumber - packedOpNumber)));
+        }
+    }
+
+    /** Packs the entries up to {@code lastOpNumber}, which can then no longer be truncated. */
+    void packThrough(long lastOpNumber) {
+        while (packedOpNumber < lastOpNumber) {
+            packedEntries.addLast(removeOldestRecentEntry());
+        }
     }
 
     /** As {@link #packThrough}, without a copy. For a stored log, whose arrays are in the old generation already. */
-    void packByReferenceThrough(long opNumber) {
-        moveToPacked(opNumber, packedEntries::addLastByReference);
+    void packByReferenceThrough(long lastOpNumber) {
+        while (packedOpNumber < lastOpNumber) {
+            packedEntries.addLastByReference(removeOldestRecentEntry());
+        }
     }
 
-    private void moveToPacked(long opNumber, Consumer<byte[]> adder) {
-        if (opNumber > getPackedOpNumber()) {
-            List<byte[]> entries = recentEntries.subList(0, (int) (opNumber - getPackedOpNumber()));
-            entries.forEach(adder);
-            entries.clear();
-        }
+    private byte[] removeOldestRecentEntry() {
+        byte[] entry = getEntry(packedOpNumber + 1);
+        int slot = getSlot(++packedOpNumber);
+        recentEntries[slot] = NO_ENTRY;
+        packedOffset = recentEndOffsets[slot];
+        return entry;
     }
 
     /** Returns a reader by op-number that {@link #reset} does not affect. */
     LongFunction<byte[]> getPackedEntryReader() {
-        return packedEntries::get;
+        return packedEntryReader;
     }
 
-    void truncateAfter(long opNumber) {
-        requireAtMost("packedOpNumber", getPackedOpNumber(), "truncation opNumber", opNumber);
-        recentEntries
-                .subList((int) (opNumber - getPackedOpNumber()), recentEntries.size())
-                .clear();
-        endOffsets.removeFrom(opNumber + 1);
+    void truncateAfter(long lastOpNumber) {
+        requireAtMost("packedOpNumber", packedOpNumber, "truncation opNumber", lastOpNumber);
+        requireAtMost("truncation opNumber", lastOpNumber, "opNumber", opNumber);
+        endOffset = getEndOffset(lastOpNumber);
+        while (opNumber > lastOpNumber) {
+            recentEntries[getSlot(opNumber--)] = NO_ENTRY;
+        }
     }
 
-    void dropThrough(long opNumber) {
-        packThrough(opNumber);
-        packedEntries.removeBefore(opNumber + 1);
-        endOffsets.removeBefore(opNumber);
+    void dropThrough(long lastOpNumber) {
+        packThrough(lastOpNumber);
+        baseOffset = getEndOffset(lastOpNumber);
+        baseOpNumber = lastOpNumber;
+        packedEntries.removeBefore(lastOpNumber + 1);
     }
 
-    void reset(long opNumber) {
-        endOffsets = createOffsets(opNumber);
-        packedEntries = new PackedDeque(opNumber + 1);
-        recentEntries.clear();
+    void reset(long newBaseOpNumber) {
+        packedEntries = new PackedDeque(newBaseOpNumber + 1);
+        packedEntryReader = packedEntries::get;
+        recentEntries = new byte[MIN_RECENT_CAPACITY][];
+        recentEndOffsets = new long[MIN_RECENT_CAPACITY];
+        baseOpNumber = newBaseOpNumber;
+        packedOpNumber = newBaseOpNumber;
+        opNumber = newBaseOpNumber;
+        baseOffset = 0;
+        packedOffset = 0;
+        endOffset = 0;
     }
 }

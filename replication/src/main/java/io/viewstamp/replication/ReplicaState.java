@@ -2,7 +2,6 @@ package io.viewstamp.replication;
 
 import static io.viewstamp.replication.Invariants.requireAtMost;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaState {
     private static final long NONE = Long.MAX_VALUE;
 
-    private record PendingWrite(long sequence, long opNumber) {}
-
     final Metadata metadata;
     final ReplicaLog log = new ReplicaLog();
 
     private final ReplicaHost host;
-    private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+    private final PendingWrites pendingWrites = new PendingWrites();
     private long commitNumber;
     private long checkpointOpNumber;
     private long durableOpNumber;
@@ -41,8 +38,8 @@ final class ReplicaState {
         log.reset(checkpointOpNumber);
         stored.entries().forEach(log::append);
         durableOpNumber = log.getOpNumber();
+        log.packByReferenceThrough(stored.commitNumber());
         commitThrough(stored.commitNumber());
-        log.packByReferenceThrough(commitNumber);
     }
 
     long getOpNumber() {
@@ -131,6 +128,8 @@ final class ReplicaState {
             } else if (executedConfiguration == null) {
                 executedConfiguration = parseLaterConfiguration(entry);
             }
+            // The execution has just loaded the entry into the CPU's cache.
+            log.packThrough(commitNumber);
         }
     }
 
@@ -193,14 +192,15 @@ final class ReplicaState {
         if (metadataChanged) {
             metadataSequence = sequence;
         }
-        pendingWrites.add(new PendingWrite(sequence, getOpNumber()));
+        pendingWrites.add(sequence, getOpNumber());
         firstUnwrittenOpNumber = NONE;
         metadataChanged = false;
         rewriteNeeded = false;
     }
 
-    void packCommittedEntries() {
-        log.packThrough(commitNumber);
+    /** Lets the storage release its references to the arrays of the committed entries, which are packed. */
+    void releaseCommittedEntries() {
+        log.shrinkRings();
         if (!rewriteNeeded) {
             host.getStorage()
                     .onEntriesPacked(Math.min(commitNumber, firstUnwrittenOpNumber - 1), log.getPackedEntryReader());
@@ -213,8 +213,6 @@ final class ReplicaState {
 
     void onDurable(long sequence) {
         durableSequence = Math.max(durableSequence, sequence);
-        while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= sequence) {
-            durableOpNumber = pendingWrites.removeFirst().opNumber();
-        }
+        durableOpNumber = pendingWrites.removeThrough(sequence, durableOpNumber);
     }
 }

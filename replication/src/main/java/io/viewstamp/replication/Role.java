@@ -31,6 +31,11 @@ sealed interface Role permits Primary, Backup, ViewChange, Recovering, Resuming,
 
     default void flush() {}
 
+    /** Returns true if the state is current without a round. */
+    default boolean tryUseReadLease() {
+        return false;
+    }
+
     /** Returns true if the role will call {@link ReadBarriers#completeRound}, unless it ends first. */
     default boolean tryStartReadRound(long round) {
         return false;

@@ -41,8 +41,13 @@ final class Transitions {
         return Objects.requireNonNull(role);
     }
 
+    /** Returns 0 once the current view has committed, because a later join says nothing about the earlier views. */
     int getFailedViewCount() {
-        return failedViewCount;
+        return hasCommittedInView() ? 0 : failedViewCount;
+    }
+
+    private boolean hasCommittedInView() {
+        return !(role instanceof ViewChange) && context.state.getCommitNumber() != commitNumberAtViewEntry;
     }
 
     ReplicaStatus getStatus() {
@@ -138,8 +143,7 @@ final class Transitions {
     }
 
     void startViewChange(long view) {
-        boolean failed = role instanceof ViewChange || context.state.getCommitNumber() == commitNumberAtViewEntry;
-        failedViewCount = failed ? failedViewCount + 1 : 0;
+        failedViewCount = hasCommittedInView() ? 0 : failedViewCount + 1;
         promiseView(view);
         context.host.onEvent(ProtocolEvent.VIEW_CHANGE_STARTED);
         setRole(new ViewChange(context, failedViewCount));

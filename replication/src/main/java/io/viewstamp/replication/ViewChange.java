@@ -116,7 +116,7 @@ final class ViewChange implements Role {
     private boolean isSuspecting() {
         return !context.health.isEligible(context.getPrimary())
                 || context.clock.getMillisSince(startMillis)
-                        >= (context.host.hasSlowDisk(context.getPrimary()) ? slowDiskTimeoutMillis : timeoutMillis);
+                        >= (context.host.isSlowNode(context.getPrimary()) ? slowDiskTimeoutMillis : timeoutMillis);
     }
 
     @Override

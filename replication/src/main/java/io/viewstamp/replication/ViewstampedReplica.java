@@ -180,7 +180,7 @@ public final class ViewstampedReplica implements Replica {
         context.readBarriers.setCutOff(!isServing() && !context.isQuorumReachable());
         context.lossDeclarations.probeMembers();
         stateSource.releaseExpiredPins();
-        state.packCommittedEntries();
+        state.releaseCommittedEntries();
         trimLog();
         finishStep();
         wasIdle = isIdle();
@@ -248,6 +248,10 @@ public final class ViewstampedReplica implements Replica {
 
     @Override
     public void flush() {
+        // The host requests a flush when it has loaded its state, and with it the duration of the read lease.
+        if (transitions.getRole() instanceof Primary primary && primary.resumePostponedCommit()) {
+            finishStep();
+        }
         context.readBarriers.flush(transitions.getRole());
         // Prepares leave before this replica's own write is durable, so the two overlap.
         transitions.getRole().flush();
@@ -330,6 +334,33 @@ public final class ViewstampedReplica implements Replica {
     @Override
     public void awaitCurrentState(Runnable action) {
         context.readBarriers.add(action);
+    }
+
+    @Override
+    public boolean holdsReadLease() {
+        return transitions.getRole() instanceof Primary primary && primary.holdsReadLease();
+    }
+
+    @Override
+    public boolean tryUseReadLease() {
+        return transitions.getRole().tryUseReadLease();
+    }
+
+    @Override
+    public @Nullable BackupView findBackupView() {
+        return transitions.getRole() instanceof Backup && state.isMetadataDurable()
+                ? new BackupView(metadata.configuration.epoch(), metadata.view, context.getIncarnation())
+                : null;
+    }
+
+    @Override
+    public boolean formsQuorumWith(String node, BackupView view) {
+        int index = context.getMembers().indexOf(node);
+        return isServing()
+                && context.getQuorumSize() == 2
+                && index >= 0
+                && view.equals(
+                        new BackupView(metadata.configuration.epoch(), metadata.view, metadata.incarnations[index]));
     }
 
     @Override
@@ -447,11 +478,8 @@ public final class ViewstampedReplica implements Replica {
 
     @Override
     public void declareLost(long epoch, String node) {
-        if (epoch == metadata.configuration.epoch()
-                && context.getOtherMembers().contains(node)
-                && metadata.declaredLost.add(node)) {
-            state.persist();
-            state.writeChanges();
+        if (epoch == metadata.configuration.epoch() && context.getOtherMembers().contains(node)) {
+            context.lossDeclarations.declareLost(node);
         }
     }
 
@@ -468,7 +496,7 @@ public final class ViewstampedReplica implements Replica {
                 state.getOpNumber(),
                 state.getCommitNumber(),
                 metadata.mode == Mode.RECOVERING && metadata.stateLost,
-                List.copyOf(metadata.declaredLost),
+                metadata.declaredLost,
                 primary == null ? List.of() : primary.getCaughtUpBackups());
     }
 

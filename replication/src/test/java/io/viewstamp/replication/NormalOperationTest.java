@@ -5,9 +5,29 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.viewstamp.replication.Message.ConfirmViewOk;
 import io.viewstamp.replication.Message.Prepare;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class NormalOperationTest extends ScriptedGroupTest {
+    @Test
+    void nextReadAsksAnotherBackupWithoutATickIfTheFirstIsSilent() {
+        group.holdRule = packet -> packet.is(Message.ConfirmView.class);
+        AtomicBoolean first = group.startRead(a);
+        group.runUntilIdle();
+        String silentBackup = group.held.getFirst().to();
+        group.holdRule = packet -> packet.to().equals(silentBackup);
+
+        group.nowMillis += 10;
+        group.startRead(a);
+        group.runUntilIdle();
+        assertThat(first).isFalse();
+
+        group.nowMillis += 1;
+        group.startRead(a);
+        group.runUntilIdle();
+        assertThat(first).isTrue();
+    }
+
     @Test
     void commitsOnlyWhatAQuorumHasSynced() {
         b.diskStalled = true;

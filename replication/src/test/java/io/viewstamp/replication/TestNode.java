@@ -18,7 +18,12 @@ import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /** A process with one replica, an in-memory disk and a state machine that lists its commands. */
-final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
+final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints, ReadLeaseSetting {
+    /** Followed by milliseconds, this command sets the read lease. */
+    static final String LEASE_PREFIX = "lease=";
+
+    static final long MAX_LEASE_MILLIS = 2_000;
+
     @SuppressWarnings("ArrayRecordComponent")
     record Disk(byte[] metadata, long checkpointOpNumber, String checkpoint, List<byte[]> entries, long commitNumber) {}
 
@@ -31,6 +36,7 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     boolean diskStalled;
     boolean serving;
     boolean exited;
+    boolean isLoading;
     boolean diskTrusted = true;
     long syncMillis;
     ReceiveWindow receiveWindow = ReceiveWindow.OPEN;
@@ -262,12 +268,39 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     }
 
     @Override
+    public ReadLeaseSetting getReadLeaseSetting() {
+        return this;
+    }
+
+    @Override
+    public long getMinMillis() {
+        return isLoading ? 0 : getMaxMillis();
+    }
+
+    @Override
+    public long getMaxMillis() {
+        return isLoading
+                ? MAX_LEASE_MILLIS
+                : commands.reversed().stream()
+                        .filter(command -> command.startsWith(LEASE_PREFIX))
+                        .findFirst()
+                        .map(command -> findMillis(command.getBytes(UTF_8)))
+                        .orElse(0L);
+    }
+
+    @Override
+    public long findMillis(byte[] command) {
+        String text = new String(command, UTF_8);
+        return text.startsWith(LEASE_PREFIX) ? Long.parseLong(text.substring(LEASE_PREFIX.length())) : 0;
+    }
+
+    @Override
     public void send(String node, Envelope envelope) {
         group.send(name, node, envelope);
     }
 
     @Override
-    public boolean hasSlowDisk(String node) {
+    public boolean isSlowNode(String node) {
         return group.getNode(node).syncMillis >= 5_000;
     }
 

@@ -1,6 +1,8 @@
 package io.viewstamp.security;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -8,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +35,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>BoringSSL does its cryptography on the event loop, after a task. So only a few tasks may be ahead of a node's loops,
  * which bounds the delay of an iteration and keeps the backlog here. See journal/experiments/boringssl.md.
+ *
+ * <p>After a restart of all nodes, no group serves until the nodes are connected, so a handshake that offers
+ * {@link #PEER_PROTOCOL_NAME} counts as started. See journal/experiments/restart-time.md.
  */
 final class HandshakeScheduler {
+    /** The ALPN name that a node offers to another, which never selects it. It is no proof of identity. */
+    static final String PEER_PROTOCOL_NAME = "viewstamp-peer";
+
+    private static final byte[] PEER_PROTOCOL_BYTES = PEER_PROTOCOL_NAME.getBytes(StandardCharsets.US_ASCII);
+
+    /** A node's ClientHello, which includes a post-quantum key share, is shorter than this. */
+    private static final int MAX_PEER_HELLO_BYTES = 4096;
+
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
 
     private static final int THREAD_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -59,6 +73,7 @@ final class HandshakeScheduler {
 
     private final Set<Long> activeSequences = new HashSet<>();
     private long lastSequence;
+    private boolean areFirstTasksPaused;
 
     /** Uses daemon threads, which end when idle. */
     HandshakeScheduler(String threadName, int maxActiveTaskCount) {
@@ -105,6 +120,8 @@ final class HandshakeScheduler {
                 // After a timeout or a failed write the engine could still finish, and deliver a request of the closed
                 // channel that appears to have no certificate.
                 if (handshakeFuture().cause() == null) {
+                    executor.prioritized =
+                            executor.prioritized || (!handshakeFuture().isDone() && isPeerHello(input));
                     super.decode(context, input, output);
                 } else {
                     input.skipBytes(input.readableBytes());
@@ -128,10 +145,24 @@ final class HandshakeScheduler {
         return handler;
     }
 
+    /** Searches the raw bytes, because the JDK's TLS parses the ClientHello only in the task that is to be ordered. */
+    private static boolean isPeerHello(ByteBuf input) {
+        ByteBuf hello = input.slice(input.readerIndex(), Math.min(input.readableBytes(), MAX_PEER_HELLO_BYTES));
+        return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(PEER_PROTOCOL_BYTES), hello) >= 0;
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // A loop that cancels the action has closed its channels.
     private static void runInNextIteration(EventLoop loop, Runnable action) {
         // Scheduled from another thread, the action would run in the loop's current batch of tasks.
         loop.execute(() -> loop.schedule(action, 0, TimeUnit.NANOSECONDS));
+    }
+
+    /** While {@code paused}, only started handshakes and those of peers continue. */
+    void setFirstTasksPaused(boolean paused) {
+        synchronized (this) {
+            areFirstTasksPaused = paused;
+        }
+        threads.execute(this::runTasks);
     }
 
     private void runTasks() {
@@ -145,7 +176,7 @@ final class HandshakeScheduler {
             return null;
         }
         Map.Entry<Long, Task> entry = priorityTasks.pollFirstEntry();
-        if (entry == null && !firstTasks.isEmpty()) {
+        if (entry == null && !areFirstTasksPaused && !firstTasks.isEmpty()) {
             long waitNanos =
                     nanoClock.getAsLong() - firstTasks.firstEntry().getValue().queuedNanos();
             entry = waitNanos > MAX_IN_ORDER_WAIT_NANOS ? firstTasks.pollLastEntry() : firstTasks.pollFirstEntry();

@@ -50,17 +50,22 @@ record NodeCredentials(
                 Verifier.findExpiry(chain),
                 ClientTls.createBuilder(trustManager, chain)
                         .keyManager(key, chain)
+                        .applicationProtocolConfig(createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME))
                         .build(),
                 inbound.build(),
-                inbound.applicationProtocolConfig(new ApplicationProtocolConfig(
-                                ApplicationProtocolConfig.Protocol.ALPN,
-                                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                                // gRPC offers only HTTP/2. A client that offers both, such as curl, needs the JSON
-                                // gateway.
-                                ApplicationProtocolNames.HTTP_1_1,
-                                ApplicationProtocolNames.HTTP_2))
+                // gRPC offers only HTTP/2. A client that offers both, such as curl, needs the JSON gateway.
+                inbound.applicationProtocolConfig(
+                                createAlpnConfig(ApplicationProtocolNames.HTTP_1_1, ApplicationProtocolNames.HTTP_2))
                         .build());
+    }
+
+    /** The handshake also succeeds if the other end supports none of {@code protocolNames}. */
+    static ApplicationProtocolConfig createAlpnConfig(String... protocolNames) {
+        return new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                protocolNames);
     }
 
     String describeProvider() {

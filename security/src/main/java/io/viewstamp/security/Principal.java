@@ -21,6 +21,12 @@ public record Principal(String name, Map<String, Right> rights) {
         rights = Map.copyOf(rights);
     }
 
+    /** Returns true for a node, and for every client of a cluster without TLS. A client of the same name is not this instance. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isUnrestricted() {
+        return this == UNRESTRICTED;
+    }
+
     public boolean hasRight(String namespace, Right required) {
         return includes(rights.get(namespace), required) || includes(rights.get(ALL_NAMESPACES), required);
     }

@@ -72,6 +72,20 @@ class HandshakeSchedulerTest {
         assertThat(order).hasSize(limit + 2);
     }
 
+    @Test
+    void pauseDelaysOnlyNewHandshakesWithoutPriority() {
+        scheduler.setFirstTasksPaused(true);
+        startHandshake("client", false);
+        startHandshake("peer", true);
+        submissions.forEach(Runnable::run);
+        assertThat(order).containsExactly("peer");
+
+        submissions.clear();
+        scheduler.setFirstTasksPaused(false);
+        submissions.forEach(Runnable::run);
+        assertThat(order).containsExactly("peer", "client");
+    }
+
     private EmbeddedChannel receiveClientHello() throws Exception {
         KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
         keyManagers.init(null, null);

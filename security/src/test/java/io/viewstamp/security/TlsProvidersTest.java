@@ -66,6 +66,10 @@ class TlsProvidersTest {
         final SslHandler handler;
 
         Endpoint(SslContextBuilder builder) throws SSLException {
+            this(builder, false);
+        }
+
+        Endpoint(SslContextBuilder builder, boolean prioritized) throws SSLException {
             endpoints.add(this);
             SslContext context = builder.build();
             // As with a socket, a close does not remove the handlers at once.
@@ -73,7 +77,7 @@ class TlsProvidersTest {
                 @Override
                 public void close(ChannelHandlerContext context, ChannelPromise promise) {}
             });
-            handler = scheduler.addTlsHandler(channel, context, false);
+            handler = scheduler.addTlsHandler(channel, context, prioritized);
             channel.pipeline().addLast(this);
             if (context.isClient()) {
                 var unused = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
@@ -171,6 +175,30 @@ class TlsProvidersTest {
         assertThat(server.channel.inboundMessages()).isEmpty();
         assertThat(TlsFailures.describeFailure(server.failures.get(0))).startsWith("the CA file does not validate");
         assertThat(client.failures).first().matches(TlsFailures::isRejection);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JDK, JDK", "JDK, OPENSSL", "OPENSSL, JDK", "OPENSSL, OPENSSL"})
+    void onlyAPeerCompletesItsHandshakeDuringAPause(SslProvider clientProvider, SslProvider serverProvider)
+            throws Exception {
+        SslContextBuilder serverBuilder = trusted.createServerBuilder(trusted).sslProvider(serverProvider);
+        SslContextBuilder clientBuilder = trusted.createClientBuilder(trusted).sslProvider(clientProvider);
+        scheduler.setFirstTasksPaused(true);
+        Endpoint clientServer = new Endpoint(serverBuilder);
+        Endpoint client = new Endpoint(clientBuilder);
+        runRoundTrips(client, clientServer, 2);
+        assertThat(clientServer.channel.outboundMessages()).isEmpty();
+        assertThat(client.handler.handshakeFuture().isDone()).isFalse();
+
+        Endpoint peerServer = new Endpoint(serverBuilder);
+        clientBuilder.applicationProtocolConfig(
+                NodeCredentials.createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME));
+        runRoundTrips(new Endpoint(clientBuilder, true), peerServer, 2);
+        assertThat(peerServer.channel.inboundMessages()).hasSize(1);
+
+        scheduler.setFirstTasksPaused(false);
+        runRoundTrips(client, clientServer, 2);
+        assertThat(clientServer.channel.inboundMessages()).hasSize(1);
     }
 
     @Test

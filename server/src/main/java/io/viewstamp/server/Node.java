@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.security.AuditLog;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
@@ -79,6 +80,7 @@ public final class Node {
     /** The end of the WAL according to the witnesses, from their confirmation until the storage has opened once. */
     private @Nullable Watermark confirmedPosition;
 
+    private AuditLog auditLog = AuditLog.NONE;
     private int unreadableAttemptCount;
     private boolean handingOver;
     private boolean stopRequested;
@@ -101,6 +103,11 @@ public final class Node {
         this.observer = observer;
         this.controlLoop = runtime.getControlLoop();
         this.witnessClient = new WitnessClient(identity.name(), identity.advertisedAddress(), runtime);
+    }
+
+    /** Must precede the start. */
+    void setAuditLog(AuditLog auditLog) {
+        this.auditLog = auditLog;
     }
 
     /**
@@ -325,7 +332,7 @@ public final class Node {
                 return;
             }
             NodeInstance created =
-                    new NodeInstance(identity, options, runtime, budget, observer, opened.storage(), this);
+                    new NodeInstance(identity, options, runtime, budget, observer, auditLog, opened.storage(), this);
             created.getWitnessTable().addDeposits(inheritedDeposits);
             durabilityTarget = created;
             created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));

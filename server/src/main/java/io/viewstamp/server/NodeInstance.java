@@ -3,9 +3,11 @@ package io.viewstamp.server;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.security.AuditLog;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane;
+import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
@@ -16,6 +18,7 @@ import io.viewstamp.server.frontend.ClientDrain;
 import io.viewstamp.server.frontend.ClientRates;
 import io.viewstamp.server.frontend.ClientRegistry;
 import io.viewstamp.server.frontend.GetDispatcher;
+import io.viewstamp.server.frontend.RequestAudit;
 import io.viewstamp.server.frontend.StalledLoopMonitor;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.LocalDataPlane;
@@ -23,6 +26,7 @@ import io.viewstamp.server.hosting.ReplicaLoop;
 import io.viewstamp.server.replica.DurabilityQueue;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.serving.BackupVersion;
 import io.viewstamp.server.serving.RenewalBacklog;
 import io.viewstamp.server.serving.RouteTable;
 import io.viewstamp.server.shutdown.ShutdownClaim;
@@ -35,6 +39,7 @@ import io.viewstamp.server.transport.TransportListener;
 import io.viewstamp.server.transport.WitnessTable;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StoredGroup;
+import io.viewstamp.timing.SharedUseDetector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +73,8 @@ public final class NodeInstance {
     private final List<GetDispatcher> getDispatchers;
 
     private final LocalDataPlane dataPlane;
+    private final ClientHandshakePause handshakePause;
+    private final AuditLog auditLog;
     private final List<Consumer<ControlPlane>> callsBeforeStart = new ArrayList<>();
     private @Nullable ControlPlane controlPlane;
     private Network.@Nullable Listener listener;
@@ -94,9 +101,11 @@ public final class NodeInstance {
             NodeRuntime runtime,
             NodeBudget budget,
             NodeObserver observer,
+            AuditLog auditLog,
             Storage storage,
             Supervisor supervisor) {
         this.supervisor = supervisor;
+        this.auditLog = auditLog;
         MemoryLedger ledger =
                 new MemoryLedger(identity.name(), budget, options.historyBudgetBytes(), storage.getSegmentSizeBytes());
         Transport.Settings settings = new Transport.Settings(
@@ -125,6 +134,8 @@ public final class NodeInstance {
                 new RouteTable(transport),
                 ledger.getDiskReservations(),
                 new RenewalBacklog(runtime.getNanoTime()),
+                new SharedUseDetector(runtime.getNanoTime()),
+                new BackupVersion(runtime.createRandom()),
                 this::callControlPlane,
                 supervisor::onExitRequired);
 
@@ -145,6 +156,14 @@ public final class NodeInstance {
                 clientRates::getBusiestClients,
                 clients::announceAddressChange,
                 supervisor::onDiskSuperseded);
+        handshakePause = new ClientHandshakePause(
+                runtime.getNetwork(),
+                dataPlane::schedule,
+                callback -> dataPlane.collectReports(replicas -> callback.accept(listStatuses(replicas))));
+    }
+
+    private static List<ReplicaStatus> listStatuses(List<HostedReplica> replicas) {
+        return replicas.stream().map(replica -> replica.report().status()).toList();
     }
 
     private ControlPlane getControlPlane() {
@@ -166,11 +185,12 @@ public final class NodeInstance {
 
     /** Restarts the stored replicas in parallel, then starts the control plane, then accepts connections. */
     public void start(Storage.Opened opened, Function<DataPlane, ControlPlane> controlPlaneFactory) {
+        // Until the first measurement, every checkpoint and download would seem to fit.
+        measureDisk();
         for (StoredGroup stored : opened.groups()) {
             ReplicaLoop owner = getOwner(stored.groupId());
             owner.getLoop().execute(() -> owner.restartGroup(stored));
         }
-        measureDisk();
         Map<String, byte[]> nodeRecords = opened.nodeRecords();
         // Each loop reports after it has restarted its groups.
         transport
@@ -188,6 +208,7 @@ public final class NodeInstance {
                     for (Loop loop : transport.getReplicaLoops()) {
                         new StalledLoopMonitor(transport.getControlLoop(), loop, clients::listClients).checkProgress();
                     }
+                    handshakePause.startIfRecovering(listStatuses(replicas));
                     listen();
                 }));
     }
@@ -233,12 +254,12 @@ public final class NodeInstance {
         loop.schedule(MemoryLedger.UPDATE_INTERVAL_NANOS, this::updateLedger);
     }
 
+    /** Blocks, and schedules the next measurement. */
     private void measureDisk() {
+        context.ledger().setDiskSpace(context.diskReservations().measureDisk(context.budget()::measureDisk));
         Loop loop = transport.getControlLoop();
-        context.blockingExecutor().execute(() -> {
-            context.ledger().setDiskSpace(context.diskReservations().measureDisk(context.budget()::measureDisk));
-            loop.execute(() -> loop.schedule(DISK_INTERVAL_NANOS, this::measureDisk));
-        });
+        loop.execute(() -> loop.schedule(
+                DISK_INTERVAL_NANOS, () -> context.blockingExecutor().execute(this::measureDisk)));
     }
 
     private void listen() {
@@ -297,6 +318,7 @@ public final class NodeInstance {
         if (listener != null) {
             listener.close();
         }
+        handshakePause.resumeHandshakes();
         List<Loop> loops = new ArrayList<>(transport.getReplicaLoops());
         loops.add(transport.getControlLoop());
         AtomicInteger remainingCount = new AtomicInteger(loops.size());
@@ -335,8 +357,8 @@ public final class NodeInstance {
         }
 
         @Override
-        public void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond) {
-            getControlPlane().onLinkProbeResponse(node, sentNanos, saturated, eventsPerSecond);
+        public void onLinkProbeResponse(String node, long sentNanos) {
+            getControlPlane().onLinkProbeResponse(node, sentNanos);
         }
 
         @Override
@@ -373,7 +395,11 @@ public final class NodeInstance {
 
         @Override
         public ChannelListener onClientConnected(
-                FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
+                FramedChannel channel,
+                Principal principal,
+                long reportedClusterId,
+                int featureLevel,
+                boolean isGateway) {
             ClientConnection session = new ClientConnection(
                     channel,
                     principal,
@@ -381,7 +407,13 @@ public final class NodeInstance {
                     featureLevel,
                     context,
                     replicaLoops,
-                    getDispatchers.get(channel.getLoop().getIndex()));
+                    getDispatchers.get(channel.getLoop().getIndex()),
+                    new RequestAudit(
+                            auditLog,
+                            principal,
+                            channel.getConnection().getRemoteAddress(),
+                            isGateway,
+                            context.routes()::find));
             clients.addClient(session);
             channel.addCloseAction(() -> clients.removeClient(session));
             long nowNanos = channel.getLoop().getNanoTime();

@@ -77,6 +77,7 @@ public final class Server implements AutoCloseable {
                         HeapCorrection.createProbe(options.limits()),
                         ChunkPool::getBytes),
                 TimingLog.startIfEnabled(options.observer(), runtime.getReplicaLoops()));
+        node.setAuditLog(options.auditLog());
     }
 
     /**

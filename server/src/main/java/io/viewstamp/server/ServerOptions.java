@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.security.AuditLog;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
@@ -28,6 +29,7 @@ public record ServerOptions(
         int eventLoopCount,
         ResourceLimits limits,
         NodeObserver observer,
+        AuditLog auditLog,
         @Nullable NodeSecurity security,
         Consumer<String> exitHandler) {
 
@@ -61,6 +63,7 @@ public record ServerOptions(
         private String advertisedAddress;
         private List<String> seeds = List.of();
         private String zone = "";
+        private List<String> labels = List.of();
         private List<String> etcdAddresses = List.of();
         private String httpAddress = "";
         private Duration replacementTimeout = Duration.ofSeconds(30);
@@ -71,6 +74,7 @@ public record ServerOptions(
 
         private ResourceLimits limits = ResourceLimits.measureProcess(1);
         private NodeObserver observer = NodeObserver.NONE;
+        private AuditLog auditLog = AuditLog.NONE;
         private @Nullable NodeSecurity security;
         private Consumer<String> exitHandler = _ -> System.exit(1);
 
@@ -93,6 +97,11 @@ public record ServerOptions(
 
         public Builder setZone(String zone) {
             this.zone = zone;
+            return this;
+        }
+
+        public Builder setLabels(List<String> labels) {
+            this.labels = labels;
             return this;
         }
 
@@ -142,6 +151,11 @@ public record ServerOptions(
             return this;
         }
 
+        public Builder setAuditLog(AuditLog auditLog) {
+            this.auditLog = auditLog;
+            return this;
+        }
+
         public Builder setSecurity(@Nullable NodeSecurity security) {
             this.security = security;
             return this;
@@ -158,6 +172,7 @@ public record ServerOptions(
                             name,
                             advertisedAddress,
                             zone,
+                            List.copyOf(labels),
                             List.copyOf(etcdAddresses),
                             httpAddress,
                             List.copyOf(seeds),
@@ -170,6 +185,7 @@ public record ServerOptions(
                     eventLoopCount,
                     limits,
                     observer,
+                    auditLog,
                     security,
                     exitHandler);
         }

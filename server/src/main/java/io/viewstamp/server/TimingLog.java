@@ -6,6 +6,7 @@ import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.api.NodeObserver;
+import io.viewstamp.server.api.RequestRecorder;
 import io.viewstamp.server.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,11 @@ final class TimingLog implements NodeObserver {
     @Override
     public void onCommandExecuted(long groupId, long opNumber, byte[] command) {
         delegate.onCommandExecuted(groupId, opNumber, command);
+    }
+
+    @Override
+    public @Nullable RequestRecorder getRequestRecorder() {
+        return delegate.getRequestRecorder();
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -93,11 +95,20 @@ public interface GroupService {
     /** Returns the highest feature level that this replica has executed or, as the primary, appended. */
     int getFeatureLevel();
 
+    /** Returns the setting {@code read_lease_millis} after the commands that have been executed. */
+    long getReadLeaseMillis();
+
     /**
      * Handles a request addressed to this group; only while serving if it {@link #needsPrimary}. Invalid input gets a
      * failure. Returns false, without a response, for a write that must wait for memory or for earlier writes.
      */
     boolean tryHandle(ClientRequest request, Caller caller);
+
+    /**
+     * Sets the record and revision of one get of {@code batch}, for a caller that has confirmed this replica as the primary.
+     * Returns false if that get must go through {@link #tryHandle}.
+     */
+    boolean tryReadRecord(GetBatch batch, int index);
 
     /** As {@link #tryHandle}, but refuses a write that would have to wait. */
     default void handle(ClientRequest request, Caller caller) {
@@ -137,6 +148,9 @@ public interface GroupService {
     /** As {@link #takeSnapshot}, for a private copy that executes {@code commands}. It has the history only if one of them reads it. */
     Snapshot takeSnapshotFor(Collection<byte[]> commands);
 
+    /** Returns the settings that this replica has executed. */
+    NamespaceConfiguration getConfiguration();
+
     /** Returns this replica's counters, which may lag. */
     NamespaceInfo getInfo();
 
@@ -155,6 +169,9 @@ public interface GroupService {
 
     /** Returns the heap that superseded versions and events use. */
     long getHistoryBytes();
+
+    /** Returns true if the last put had to wait for a paged list. */
+    boolean isDelayingPutsForList();
 
     /** Returns the revisions that the readers of this replica still need. */
     HistoryPins getHistoryPins();

@@ -41,6 +41,9 @@ public final class HeapSizes {
     /** In addition to the bytes of its session. */
     public static final int SECRET_HASH_BYTES = 48;
 
+    /** In addition to the bytes of a session that counts toward its client's limit. */
+    public static final int SESSION_OWNER_BYTES = 32;
+
     private HeapSizes() {}
 
     /** Estimates the heap of elections that the {@code ElectionBudget} counts as {@code budgetBytes}. */

@@ -42,11 +42,17 @@ public final class HistoryPins {
     /** The pins that only expire: by rounded expiry time, the oldest revision. */
     private final TreeMap<Long, Long> unownedPins = new TreeMap<>();
 
+    private final ContinuedLists continuedLists;
     private long nextPinId;
 
     public HistoryPins(ServiceContext context, NamespaceOptions options) {
         this.context = context;
         this.options = options;
+        this.continuedLists = new ContinuedLists(this::getNowMillis, options.getPinTimeoutMillis());
+    }
+
+    public ContinuedLists getContinuedLists() {
+        return continuedLists;
     }
 
     /** Returns the oldest revision that a local reader or another member needs, or {@link #NO_REVISION}. */
@@ -64,6 +70,7 @@ public final class HistoryPins {
         removeExpiredPins();
         NavigableSet<Long> revisions = new TreeSet<>(unownedPins.values());
         pinsByRevision.stream().filter(HistoryPins::mayBelongToList).forEach(pin -> revisions.add(pin.revision()));
+        revisions.addAll(continuedLists.getRevisions());
         return revisions;
     }
 
@@ -117,6 +124,9 @@ public final class HistoryPins {
             }
             ByteString bound = request.getDescending() ? request.getRangeEnd() : request.getKey();
             releasePin(new NextPage(request.getRevision(), bound.hashCode()));
+            if (!request.getRangeEnd().isEmpty() && request.getSortTarget() == RangeRequest.SortTarget.KEY) {
+                continuedLists.addLocalPage(request.getRevision(), page.getMore());
+            }
         }
         if (page.getMore() && request.getSortTarget() == RangeRequest.SortTarget.KEY) {
             long revision = request.getRevision() == 0 ? page.getRevision() : request.getRevision();
@@ -164,6 +174,7 @@ public final class HistoryPins {
      * @param isListed tells whether a compacted revision is still readable for lists
      */
     public void removePinsBefore(long compactRevision, LongPredicate isListed) {
+        continuedLists.removeRevisions(revision -> revision < compactRevision && !isListed.test(revision));
         for (Iterator<Pin> iterator = pinsByRevision.iterator(); iterator.hasNext(); ) {
             Pin pin = iterator.next();
             if (pin.revision() >= compactRevision) {
@@ -181,7 +192,9 @@ public final class HistoryPins {
         while (!pinsByRevision.isEmpty() && pinsByRevision.first().expiryMillis() <= nowMillis) {
             pinsByOwner.remove(pinsByRevision.removeFirst().owner());
         }
-        unownedPins.headMap(nowMillis, true).clear();
+        while (!unownedPins.isEmpty() && unownedPins.firstKey() <= nowMillis) {
+            unownedPins.pollFirstEntry();
+        }
     }
 
     private long getNowMillis() {

@@ -95,8 +95,11 @@ public interface ServiceContext {
         return true;
     }
 
-    /** Returns this node's reason to refuse one more stream, or null. A stream that {@code isResumed} has a higher limit. */
-    default @Nullable String findStreamShortage(boolean isResumed) {
+    /**
+     * Returns this node's reason to refuse one more stream, or null. A stream that {@code isResumed} has a higher limit. It
+     * must leave memory for {@code spareCount} others, whose requests have {@code spareRequestBytes}.
+     */
+    default @Nullable String findStreamShortage(boolean isResumed, int spareCount, long spareRequestBytes) {
         return null;
     }
 

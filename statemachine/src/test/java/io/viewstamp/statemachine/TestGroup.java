@@ -60,6 +60,9 @@ public final class TestGroup implements ServiceContext {
 
     /** Streams other than those of grants send only while this is positive. A test decrements it for each response. */
     public int deliveryCapacity = Integer.MAX_VALUE;
+
+    /** Runs before each action that has waited for the next iteration. */
+    public Runnable onYield = () -> {};
     /** A third member confirms the notes in place of {@link #backup}. */
     public boolean isBackupMissingNotes;
 
@@ -147,7 +150,10 @@ public final class TestGroup implements ServiceContext {
 
     @Override
     public void runInNextIteration(Runnable action) {
-        deferredActions.add(action);
+        deferredActions.add(() -> {
+            onYield.run();
+            action.run();
+        });
     }
 
     @Override
@@ -190,7 +196,7 @@ public final class TestGroup implements ServiceContext {
     }
 
     @Override
-    public @Nullable String findStreamShortage(boolean isResumed) {
+    public @Nullable String findStreamShortage(boolean isResumed, int spareCount, long spareRequestBytes) {
         return primary.getStateBytes() < (isResumed ? reserver.reserveLimitBytes : reserver.limitBytes)
                 ? null
                 : TestReserver.SHORTAGE;

@@ -10,24 +10,23 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /**
- * The frames of the manifest's run that have a valid header, in sequence order. Every block of every segment is
+ * The frames of a run that have a valid header, in sequence order. Every block of every segment is
  * examined, so frames beyond a damaged one are found, which is what tells corruption from a torn tail.
  */
 final class FrameIndex {
     private final List<Frame> frames = new ArrayList<>();
     private final Set<String> completeFiles = new TreeSet<>();
-    private final Manifest manifest;
+    private final WalRun run;
 
     record Frame(FrameHeader header, String fileName, long position) {}
 
     /** @param isComplete the file has its full size, and every block is readable */
     private record Segment(String fileName, List<Frame> frames, boolean isComplete) {}
 
-    FrameIndex(DataDirectory directory, List<String> fileNames, Manifest manifest, Executor executor)
-            throws IOException {
-        this.manifest = manifest;
+    FrameIndex(DataDirectory directory, List<String> fileNames, WalRun run, Executor executor) throws IOException {
+        this.run = run;
         List<String> segmentNames = fileNames.stream()
-                .filter(name -> SegmentPool.isSegmentOfRun(name, manifest.runNumber()))
+                .filter(name -> SegmentPool.isSegmentOfRun(name, run.number()))
                 .toList();
         List<Segment> segments = ParallelReads.readAll(executor, segmentNames, name -> {
             try (DataFile file = directory.openForReading(name)) {
@@ -45,7 +44,7 @@ final class FrameIndex {
 
     private Segment scanSegment(String name, DataFile file) throws IOException {
         long sizeBytes = file.getSizeBytes();
-        boolean isComplete = sizeBytes == manifest.segmentSizeBytes();
+        boolean isComplete = sizeBytes == run.segmentSizeBytes();
         List<Frame> segmentFrames = new ArrayList<>();
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, 256 << 10));
         for (long position = 0; position < sizeBytes; position += buffer.capacity()) {
@@ -53,12 +52,12 @@ final class FrameIndex {
             boolean readable = file.tryRead(position, buffer.array(), 0, length);
             // An unreadable frame must not be mistaken for a torn tail.
             isComplete &= readable;
-            for (int offset = 0; offset <= length - FrameHeader.SIZE_BYTES; offset += manifest.blockSizeBytes()) {
+            for (int offset = 0; offset <= length - FrameHeader.SIZE_BYTES; offset += run.blockSizeBytes()) {
                 if (!readable && !file.tryRead(position + offset, buffer.array(), offset, FrameHeader.SIZE_BYTES)) {
                     continue;
                 }
-                FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
-                if (header != null && header.sequence() >= manifest.firstFrameSequence()) {
+                FrameHeader header = FrameHeader.decode(buffer, offset, run.id());
+                if (header != null && header.sequence() >= run.firstFrameSequence()) {
                     segmentFrames.add(new Frame(header, name, position + offset));
                 }
             }
@@ -68,6 +67,12 @@ final class FrameIndex {
 
     List<Frame> getFrames() {
         return frames;
+    }
+
+    List<Frame> getFramesThrough(long sequence) {
+        return frames.stream()
+                .filter(frame -> frame.header.sequence() <= sequence)
+                .toList();
     }
 
     long getLastSequence() {
@@ -101,22 +106,20 @@ final class FrameIndex {
     /** Returns true if the block after the last frame holds a damaged header. Requires the tail segment. */
     boolean hasDamagedTailHeader(DataDirectory directory) throws IOException {
         Frame last = frames.getLast();
-        int blockSizeBytes = manifest.blockSizeBytes();
+        int blockSizeBytes = run.blockSizeBytes();
         long blockCount = Math.ceilDiv(FrameHeader.SIZE_BYTES + last.header.payloadSizeBytes(), blockSizeBytes);
         long position =
                 last.header.nextSegmentNumber() == FrameHeader.NONE ? last.position + blockCount * blockSizeBytes : 0;
         byte[] bytes = new byte[FrameHeader.SIZE_BYTES];
         try (DataFile file = directory.openForReading(getSuccessorFileName(last))) {
             return !file.tryRead(position, bytes, 0, bytes.length)
-                    || FrameHeader.isDamagedHeader(bytes, manifest.runId(), getLastSequence() + 1);
+                    || FrameHeader.isDamagedHeader(bytes, run.id(), getLastSequence() + 1);
         }
     }
 
     private String getSuccessorFileName(Frame frame) {
         int nextNumber = frame.header.nextSegmentNumber();
-        return nextNumber == FrameHeader.NONE
-                ? frame.fileName
-                : SegmentPool.getFileName(manifest.runNumber(), nextNumber);
+        return nextNumber == FrameHeader.NONE ? frame.fileName : SegmentPool.getFileName(run.number(), nextNumber);
     }
 
     /** Returns the frames that hold a part of any record that ends after frame {@code sequence}. */

@@ -40,6 +40,7 @@ final class LiveRecords {
                 addBytes(rewrite.groupId(), sizeBytes);
             }
             case WalRecord.Deletion deletion -> removePin(deletion.groupId());
+            case WalRecord.Verdict _ -> {}
             case WalRecord.NodeRecord node -> nodeRecords.put(node.key(), node);
         }
     }

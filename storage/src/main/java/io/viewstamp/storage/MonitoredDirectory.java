@@ -52,14 +52,15 @@ final class MonitoredDirectory implements DataDirectory {
         this.directory = directory;
     }
 
-    /** Tracks a file of an earlier run. */
-    void trackStoredFile(String name) throws IOException {
+    /** Tracks a file of an earlier run, by a sample at {@code samplePosition} or, if that is too late, at its end. */
+    void trackStoredFile(String name, long samplePosition) throws IOException {
         try (DataFile file = directory.openForReading(name)) {
             long sizeBytes = file.getSizeBytes();
-            byte[] suffix = new byte[(int) Math.min(sizeBytes, SAMPLE_SIZE_BYTES)];
-            file.read(sizeBytes - suffix.length, suffix, 0, suffix.length);
+            byte[] sample = new byte[(int) Math.min(sizeBytes, SAMPLE_SIZE_BYTES)];
+            long position = Math.min(samplePosition, sizeBytes - sample.length);
+            file.read(position, sample, 0, sample.length);
             TrackedFile tracked = new TrackedFile();
-            tracked.syncedSample = new Sample(sizeBytes - suffix.length, suffix, sizeBytes);
+            tracked.syncedSample = new Sample(position, sample, sizeBytes);
             tracked.verifiedStatus = requireStatus(name);
             filesByName.put(name, tracked);
         }

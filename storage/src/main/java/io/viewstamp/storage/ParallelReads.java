@@ -28,6 +28,9 @@ final class ParallelReads {
             if (e.getCause() instanceof UncheckedIOException failure) {
                 throw failure.getCause();
             }
+            if (e.getCause() instanceof Error failure) {
+                throw failure;
+            }
             throw e.getCause() instanceof RuntimeException failure ? failure : e;
         }
         return results.stream().map(CompletableFuture::join).toList();

@@ -16,6 +16,7 @@ final class RecordCodec {
     private static final int REWRITE = 2;
     private static final int DELETION = 3;
     private static final int NODE_RECORD = 4;
+    private static final int VERDICT = 5;
     private static final int NULL_LENGTH = -1;
     private static final int ESTIMATED_OVERHEAD_BYTES = 36;
 
@@ -37,7 +38,7 @@ final class RecordCodec {
                 + switch (record) {
                     case WalRecord.Append append -> getLength(append.metadata()) + sumLengths(append.entries());
                     case WalRecord.Rewrite rewrite -> rewrite.metadata().length + sumLengths(rewrite.entries());
-                    case WalRecord.Deletion _ -> 0;
+                    case WalRecord.Deletion _, WalRecord.Verdict _ -> 0;
                     case WalRecord.NodeRecord node -> node.key().length() + node.value().length;
                 };
     }
@@ -77,6 +78,10 @@ final class RecordCodec {
             case WalRecord.Deletion deletion -> {
                 output.writeInt(DELETION);
                 output.writeLong(deletion.groupId());
+            }
+            case WalRecord.Verdict verdict -> {
+                output.writeInt(VERDICT);
+                output.writeInt(CONDITIONS.indexOf(verdict.condition()));
             }
             case WalRecord.NodeRecord node -> {
                 output.writeInt(NODE_RECORD);
@@ -121,6 +126,7 @@ final class RecordCodec {
                         readEntries(input),
                         input.readLong());
             case DELETION -> new WalRecord.Deletion(input.readLong());
+            case VERDICT -> new WalRecord.Verdict(readCondition(input));
             case NODE_RECORD -> new WalRecord.NodeRecord(new String(readArray(input), UTF_8), readArray(input));
             default -> throw new MalformedRecordException("unknown record type=" + type);
         };
@@ -157,6 +163,11 @@ final class RecordCodec {
         }
         if (length < 0) {
             throw new MalformedRecordException("negative array length=" + length);
+        }
+        if (length <= FrameHeader.MAX_FRAME_SIZE_BYTES) {
+            byte[] bytes = new byte[length];
+            input.readFully(bytes);
+            return bytes;
         }
         // readNBytes allocates as bytes arrive, so a wrong length cannot exhaust memory.
         byte[] bytes = input.readNBytes(length);

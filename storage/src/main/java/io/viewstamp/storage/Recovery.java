@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+    /** Each start adds a run and a segment, and an idle node reclaims neither. At this count, a start copies the logs. */
+    private static final int MAX_INHERITED_RUN_COUNT = 8;
+
     private final StorageOptions options;
     private final DataDirectory directory;
     private final Executor executor;
@@ -38,7 +41,14 @@ final class Recovery {
     private final Set<String> usedSegments = new TreeSet<>();
     private final CheckpointReferences checkpointReferences = new CheckpointReferences();
     private long nextRunNumber;
-    private boolean stale;
+    private int formatVersion = Manifest.INITIAL_VERSION;
+    private Condition verdict = Condition.CORRUPT;
+
+    /** The frames that are proven to be durable, and the replayed records that end after them. */
+    private final InheritedSegments syncedSegments = new InheritedSegments();
+
+    private final List<WalRecord> unsyncedRecords = new ArrayList<>();
+    private boolean inheritsRuns;
 
     /** The end of the previous run, if all its frames are intact. */
     private @Nullable Watermark endPosition;
@@ -67,7 +77,9 @@ final class Recovery {
             WatermarkStore store, @Nullable Manifest manifest, @Nullable Watermark confirmedPosition)
             throws IOException {
         Watermark prepared = store.readPrepared();
-        if (prepared != null && manifest != null && prepared.runId() == manifest.runId()) {
+        if (prepared != null
+                && manifest != null
+                && prepared.runId() == manifest.run().id()) {
             store.activatePrepared();
         }
         Watermark stored = store.read();
@@ -89,13 +101,23 @@ final class Recovery {
         checkNodeName(directory, manifest, options.nodeName());
         Watermark watermark = readWatermark(store, manifest, confirmedPosition);
         nextRunNumber = 1
-                + Math.max(manifest == null ? 0 : manifest.runNumber(), watermark == null ? 0 : watermark.runNumber());
+                + Math.max(
+                        manifest == null ? 0 : manifest.run().number(), watermark == null ? 0 : watermark.runNumber());
         for (String name : fileNames) {
             if (SegmentPool.isSegmentName(name) || CheckpointFile.isCheckpointName(name)) {
                 obsoleteFiles.add(name);
             }
         }
-        Condition verdict = manifest == null ? Condition.CORRUPT : replayRun(manifest, watermark);
+        if (manifest != null) {
+            formatVersion = manifest.version();
+            boolean areInheritedRunsIntact = true;
+            for (WalRun run : manifest.inheritedRuns()) {
+                areInheritedRunsIntact &= replayInheritedRun(run);
+            }
+            Condition lastVerdict = replayLastRun(manifest.run(), watermark);
+            verdict = areInheritedRunsIntact ? lastVerdict : Condition.CORRUPT;
+            endPosition = areInheritedRunsIntact ? endPosition : null;
+        }
         if (verdict == Condition.CORRUPT && !isUnused()) {
             LOG.error(
                     "The write-ahead log in {} is damaged; its files are kept in the damaged subdirectory", directory);
@@ -106,7 +128,6 @@ final class Recovery {
             }
         } else if (verdict == Condition.STALE) {
             LOG.error("{} is older than {}, which this node has already synced", directory, watermark);
-            stale = true;
         }
         Set<Long> currentGroupIds = new TreeSet<>();
         replayedGroups.forEach((groupId, group) -> {
@@ -129,6 +150,35 @@ final class Recovery {
         if (verdict != Condition.CORRUPT) {
             deleteUnreferencedFiles();
         }
+        inheritsRuns = manifest != null && shouldInheritRuns(manifest);
+        if (inheritsRuns) {
+            keepSyncedSegments();
+        }
+    }
+
+    /**
+     * Each inherited run ends in a partly used segment. Once those segments take more space than the logs, a copy is cheap,
+     * and keeps repeated starts from filling the disk.
+     */
+    private boolean shouldInheritRuns(Manifest manifest) {
+        long runCount = manifest.inheritedRuns().size();
+        long logBytes =
+                groups.stream().mapToLong(RecordCodec::estimateSizeBytes).sum();
+        return formatVersion >= Manifest.INHERITING_VERSION
+                && verdict != Condition.CORRUPT
+                && runCount < MAX_INHERITED_RUN_COUNT
+                && runCount * options.segmentSizeBytes() <= logBytes;
+    }
+
+    /** Syncs the segments again, because an operator may have copied the directory without a sync. */
+    private void keepSyncedSegments() throws IOException {
+        List<String> names = ParallelReads.readAll(executor, syncedSegments.getSegments(), segment -> {
+            try (DataFile file = directory.openForReading(segment.getFileName())) {
+                file.sync();
+            }
+            return segment.getFileName();
+        });
+        names.forEach(obsoleteFiles::remove);
     }
 
     /** Returns true if the directory is empty, or holds only the empty first frame of an interrupted first start. */
@@ -149,30 +199,51 @@ final class Recovery {
         return ByteBuffer.wrap(secondRunId).getLong() == 0;
     }
 
-    private Condition replayRun(Manifest manifest, @Nullable Watermark watermark) throws IOException {
-        FrameIndex index = new FrameIndex(directory, fileNames, manifest, executor);
+    /** Returns false if the run is damaged. It has no torn tail, and its later frames were superseded by the next run. */
+    private boolean replayInheritedRun(WalRun run) throws IOException {
+        FrameIndex index = new FrameIndex(directory, fileNames, run, executor);
+        List<Frame> frames = index.getFramesThrough(run.durableFrameSequence());
+        frames.forEach(frame -> usedSegments.add(frame.fileName()));
+        syncedSegments.addRun(run, frames);
+        try (WalReader reader = new WalReader(directory, frames, run.firstFrameSequence())) {
+            reader.readRecords(record -> {
+                applyRecord(record, reader.getRecordFileName());
+                checkpointReferences.addRecord(record, true);
+            });
+            return !reader.isMalformed()
+                    && !index.hasDuplicateFrames()
+                    && reader.getIntactSequence() == run.durableFrameSequence();
+        }
+    }
+
+    private Condition replayLastRun(WalRun run, @Nullable Watermark watermark) throws IOException {
+        FrameIndex index = new FrameIndex(directory, fileNames, run, executor);
         // Only the last frame can be torn.
-        long syncedSequence = Math.max(manifest.durableFrameSequence(), index.getLastSequence() - 1);
+        long syncedSequence = Math.max(run.durableFrameSequence(), index.getLastSequence() - 1);
         // A watermark that is behind a synced frame is itself an old copy, and proves nothing.
-        Watermark usable = watermark != null
-                        && watermark.runId() == manifest.runId()
-                        && watermark.frameSequence() >= syncedSequence
-                ? watermark
-                : null;
-        List<Frame> frames = index.getFrames().stream()
-                .filter(frame -> usable == null || frame.header().sequence() <= usable.frameSequence())
-                .toList();
+        Watermark usable =
+                watermark != null && watermark.runId() == run.id() && watermark.frameSequence() >= syncedSequence
+                        ? watermark
+                        : null;
+        List<Frame> frames = usable == null ? index.getFrames() : index.getFramesThrough(usable.frameSequence());
         usedSegments.addAll(index.getUsedFileNames());
         long intactSequence;
-        try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
+        try (WalReader reader = new WalReader(directory, frames, run.firstFrameSequence())) {
             reader.readRecords(record -> {
-                applyRecord(record);
+                applyRecord(record, reader.getRecordFileName());
+                if (usable == null && reader.getIntactSequence() > syncedSequence) {
+                    unsyncedRecords.add(record);
+                }
                 checkpointReferences.addRecord(record, reader.getIntactSequence() <= syncedSequence);
             });
             if (usable != null && index.getLastSequence() > usable.frameSequence()) {
                 addUnsyncedReferences(index.getFramesOfRecordsAfter(usable.frameSequence()));
             }
             intactSequence = reader.getIntactSequence();
+            // Without a watermark, the last frame may exist only in the page cache, and a second sync does not write
+            // it after a failed one.
+            long durableSequence = usable == null ? syncedSequence : intactSequence;
+            syncedSegments.addRun(run.withFrames(run.firstFrameSequence(), durableSequence), frames);
             if (reader.isMalformed() || index.hasDuplicateFrames() || intactSequence < syncedSequence) {
                 return Condition.CORRUPT;
             }
@@ -183,22 +254,20 @@ final class Recovery {
         if (index.isTailSegmentMissing()) {
             return Condition.CORRUPT;
         }
-        boolean laterRunExisted = watermark != null
-                && watermark.runId() != manifest.runId()
-                && watermark.runNumber() >= manifest.runNumber();
-        boolean laterFrameExisted = watermark != null
-                && watermark.runId() == manifest.runId()
-                && watermark.isRevokedAfter(index.getLastSequence());
+        boolean laterRunExisted =
+                watermark != null && watermark.runId() != run.id() && watermark.runNumber() >= run.number();
+        boolean laterFrameExisted =
+                watermark != null && watermark.runId() == run.id() && watermark.isRevokedAfter(index.getLastSequence());
         if (usable != null || laterRunExisted || laterFrameExisted) {
             return Condition.STALE;
         }
         if (!options.trustDisk()) {
             if (intactSequence == index.getLastSequence()) {
-                endPosition = new Watermark(manifest.runNumber(), manifest.runId(), intactSequence);
+                endPosition = new Watermark(run.number(), run.id(), intactSequence);
             }
             return Condition.UNVERIFIED;
         }
-        long markedSequence = SyncMarker.readSequence(directory, manifest.runId());
+        long markedSequence = SyncMarker.readSequence(directory, run.id());
         if (markedSequence > intactSequence) {
             return Condition.CORRUPT;
         }
@@ -221,7 +290,7 @@ final class Recovery {
         }
     }
 
-    private void applyRecord(WalRecord record) {
+    private void applyRecord(WalRecord record, String segmentFileName) {
         switch (record) {
             case WalRecord.Append append ->
                 replayedGroups
@@ -230,8 +299,10 @@ final class Recovery {
             case WalRecord.Rewrite rewrite ->
                 replayedGroups
                         .computeIfAbsent(rewrite.groupId(), ReplayedGroup::new)
-                        .applyRewrite(rewrite);
+                        .applyRewrite(rewrite, segmentFileName);
             case WalRecord.Deletion deletion -> replayedGroups.remove(deletion.groupId());
+            case WalRecord.Verdict recorded ->
+                replayedGroups.values().forEach(group -> group.applyVerdict(recorded.condition()));
             case WalRecord.NodeRecord node -> nodeRecords.put(node.key(), node.value());
         }
     }
@@ -267,9 +338,10 @@ final class Recovery {
 
     /** Frees the segments of interrupted starts, whose names the new run may need. */
     private void deleteOtherRuns(@Nullable Manifest manifest) throws IOException {
+        List<WalRun> runs = manifest == null ? List.of() : manifest.listRuns();
         for (String name : fileNames) {
             if (SegmentPool.isSegmentName(name)
-                    && (manifest == null || !SegmentPool.isSegmentOfRun(name, manifest.runNumber()))) {
+                    && runs.stream().noneMatch(run -> SegmentPool.isSegmentOfRun(name, run.number()))) {
                 directory.delete(name);
                 obsoleteFiles.remove(name);
             }
@@ -287,7 +359,7 @@ final class Recovery {
         }
     }
 
-    /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
+    /** Deletes the segments that the new run has not inherited, and the checkpoints that no group names. Called once the new run is durable. */
     void deleteObsoleteFiles() throws IOException {
         for (String name :
                 List.of(ShutdownRecord.FILE_NAME, ShutdownRecord.TEMPORARY_FILE_NAME, SyncMarker.FILE_NAME)) {
@@ -306,19 +378,26 @@ final class Recovery {
 
     /** Returns true if the watermark proves that the directory is an old copy. */
     boolean isStale() {
-        return stale;
+        return verdict == Condition.STALE;
     }
 
     long getNextRunNumber() {
         return nextRunNumber;
     }
 
-    /** Returns the records that start the new run. */
-    List<WalRecord> createRecords() {
+    RunStart createRunStart() {
         List<WalRecord> records = new ArrayList<>();
         nodeRecords.forEach((key, value) -> records.add(new WalRecord.NodeRecord(key, value)));
-        records.addAll(groups);
-        return records;
+        return inheritsRuns
+                ? RunStart.inheritGroups(
+                        syncedSegments,
+                        unsyncedRecords,
+                        verdict,
+                        records,
+                        groups,
+                        groupId -> Objects.requireNonNull(replayedGroups.get(groupId))
+                                .getRewriteFileName())
+                : RunStart.copyGroups(formatVersion, records, groups);
     }
 
     List<StoredGroup> getGroups() {

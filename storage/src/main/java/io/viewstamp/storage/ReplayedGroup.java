@@ -16,12 +16,15 @@ final class ReplayedGroup {
     private String checkpointFileName = "";
     private List<byte[]> entries = new ArrayList<>();
     private long commitNumber;
+    private String rewriteFileName = "";
 
     ReplayedGroup(long groupId) {
         this.groupId = groupId;
     }
 
-    void applyRewrite(WalRecord.Rewrite rewrite) {
+    /** @param segmentFileName the segment in which {@code rewrite} begins */
+    void applyRewrite(WalRecord.Rewrite rewrite, String segmentFileName) {
+        rewriteFileName = segmentFileName;
         condition = rewrite.condition();
         logValid = true;
         metadata = rewrite.metadata();
@@ -44,6 +47,10 @@ final class ReplayedGroup {
         entries.subList((int) keptCount, entries.size()).clear();
         entries.addAll(append.entries());
         commitNumber = append.commitNumber();
+    }
+
+    String getRewriteFileName() {
+        return rewriteFileName;
     }
 
     boolean isCurrent() {

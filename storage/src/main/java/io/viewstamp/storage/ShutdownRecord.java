@@ -48,7 +48,7 @@ public record ShutdownRecord(Watermark position, SortedMap<String, String> addre
             }
             ShutdownRecord record = readFrom(directory);
             Manifest manifest = Manifest.readFrom(directory);
-            if (record == null || manifest == null || manifest.runId() != record.position.runId()) {
+            if (record == null || manifest == null || manifest.run().id() != record.position.runId()) {
                 return null;
             }
             Watermark watermark = environment.watermarkStore().read();

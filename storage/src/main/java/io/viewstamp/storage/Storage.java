@@ -27,6 +27,7 @@ public final class Storage implements Closeable {
     private final CheckpointStore checkpoints;
     private final long diskId;
     private final Map<Long, CheckpointFile> storedCheckpoints = new ConcurrentHashMap<>();
+    private volatile boolean isInheritanceEnabled;
 
     /**
      * An open storage and what it held. The storage keeps no reference to the log entries.
@@ -71,8 +72,9 @@ public final class Storage implements Closeable {
     }
 
     /**
-     * Replays and verifies the directory, and copies its live records into a new run of the WAL. All that is returned
-     * is therefore durable, whatever the page cache held, and a torn tail is never appended to.
+     * Replays and verifies the directory, and starts a new run of the WAL. That run inherits the synced frames after
+     * {@link #enableInheritance}, and copies all other live records. All that is returned is therefore durable,
+     * whatever the page cache held, and a torn tail is never appended to.
      *
      * @throws StorageRefusedException if a retry cannot succeed; after another exception, as on a full disk, it can
      */
@@ -114,7 +116,12 @@ public final class Storage implements Closeable {
             // After the recovery, which frees space on a full disk.
             long diskId = DiskId.readOrCreateId(environment.directory(), environment);
             for (CheckpointFile file : recovery.getCheckpoints().values()) {
-                directory.trackStoredFile(file.getName());
+                directory.trackStoredFile(file.getName(), file.getSizeBytes());
+            }
+            RunStart start = recovery.createRunStart();
+            for (InheritedSegments.Segment segment : start.inheritedSegments().getSegments()) {
+                directory.trackStoredFile(
+                        segment.getFileName(), segment.lastFrame().position());
             }
             TaskRunner tasks = new TaskRunner(environment, listener);
             WriteAheadLog log = new WriteAheadLog(
@@ -125,7 +132,7 @@ public final class Storage implements Closeable {
                     recovery.getNextRunNumber(),
                     diskId);
             try {
-                log.startRun(recovery.createRecords());
+                log.startRun(start);
                 recovery.deleteObsoleteFiles();
             } catch (IOException | RuntimeException e) {
                 tasks.close();
@@ -161,6 +168,17 @@ public final class Storage implements Closeable {
      */
     public GroupStorage openGroup(long groupId, Executor groupExecutor) {
         return new GroupStorage(groupId, groupExecutor, log, checkpoints, storedCheckpoints);
+    }
+
+    /**
+     * Lets later starts leave the logs where they are. That raises the directory's format version for good, so release
+     * 0.3.0 refuses it afterwards. Calls after the first are cheap.
+     */
+    public void enableInheritance() {
+        if (!isInheritanceEnabled) {
+            isInheritanceEnabled = true;
+            log.enableInheritance();
+        }
     }
 
     /** Stores a small value, which the caller must not modify afterwards. Returns the write sequence. */

@@ -25,6 +25,7 @@ final class WalReader extends InputStream {
     private int limit;
     private @Nullable DataFile file;
     private String fileName = "";
+    private String recordFileName = "";
     private long fileSizeBytes;
 
     WalReader(DataDirectory directory, List<Frame> frames, long firstSequence) {
@@ -43,7 +44,8 @@ final class WalReader extends InputStream {
             }
             position = frame.header().firstRecordOffset();
             try {
-                while (true) {
+                while (fillPayload()) {
+                    recordFileName = fileName;
                     consumer.accept(RecordCodec.decode(input));
                 }
             } catch (EOFException e) {
@@ -57,6 +59,11 @@ final class WalReader extends InputStream {
     /** Returns the last sequence up to which all frames were valid. */
     long getIntactSequence() {
         return intactSequence;
+    }
+
+    /** Returns the segment in which the last record began. */
+    String getRecordFileName() {
+        return recordFileName;
     }
 
     boolean isMalformed() {

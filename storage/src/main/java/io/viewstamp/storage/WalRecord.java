@@ -26,6 +26,9 @@ sealed interface WalRecord {
             long commitNumber)
             implements WalRecord {}
 
+    /** The verdict of a start that inherited its groups. It holds for each of them until that group writes metadata. */
+    record Verdict(Condition condition) implements WalRecord {}
+
     record Deletion(long groupId) implements WalRecord {}
 
     record NodeRecord(String key, byte[] value) implements WalRecord {}

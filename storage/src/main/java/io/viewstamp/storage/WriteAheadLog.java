@@ -42,6 +42,8 @@ final class WriteAheadLog implements Closeable {
     private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
 
+    private InheritedSegments inheritedSegments = new InheritedSegments();
+    private int formatVersion;
     private boolean hasReplicas;
     private long encodedWriteSequence;
     private long durableWriteSequence;
@@ -71,8 +73,15 @@ final class WriteAheadLog implements Closeable {
     }
 
     /** Writes the initial records on the calling thread, and then replaces the previous run atomically. */
-    void startRun(List<WalRecord> records) throws IOException {
-        hasReplicas = records.stream().anyMatch(WalRecord.Rewrite.class::isInstance);
+    void startRun(RunStart start) throws IOException {
+        List<WalRecord> records = start.records();
+        formatVersion = start.formatVersion();
+        inheritedSegments = start.inheritedSegments();
+        for (RunStart.InheritedGroup group : start.inheritedGroups()) {
+            liveRecords.addRecord(group.state(), RecordCodec.estimateSizeBytes(group.state()), group.segmentIndex());
+        }
+        hasReplicas =
+                !start.inheritedGroups().isEmpty() || records.stream().anyMatch(WalRecord.Rewrite.class::isInstance);
         DiskId.storeLocation(environment, diskId, hasReplicas);
         // The estimate of a rewrite is below its encoded size.
         long minSizeBytes = records.stream()
@@ -81,6 +90,10 @@ final class WriteAheadLog implements Closeable {
                 .sum();
         pool.skipPrewriting(minSizeBytes / options.segmentSizeBytes());
         writer.openFirstSegment();
+        for (WalRecord record : start.tailRecords()) {
+            writer.beginRecord();
+            RecordCodec.encode(record, writer);
+        }
         for (WalRecord record : records) {
             writeRecord(record, RecordCodec.estimateSizeBytes(record));
         }
@@ -109,6 +122,17 @@ final class WriteAheadLog implements Closeable {
         }
         tasks.executeOnWal(this::writeBatch);
         return writeSequence;
+    }
+
+    /** Stores a manifest that lets later starts inherit this run. */
+    void enableInheritance() {
+        tasks.executeOnWal(() -> {
+            if (formatVersion < Manifest.INHERITING_VERSION) {
+                formatVersion = Manifest.INHERITING_VERSION;
+                Manifest manifest = createManifest();
+                tasks.executeInBackground(() -> manifest.writeTo(environment.directory()));
+            }
+        });
     }
 
     boolean isDiskTrusted() {
@@ -231,7 +255,8 @@ final class WriteAheadLog implements Closeable {
     /** Called when every encoded record is durable. A segment is reused only once the manifest excludes it. */
     private void reclaimSegments() {
         long oldestNeededIndex = liveRecords.getOldestSegmentIndex();
-        if (oldestNeededIndex > writer.getOldestSegmentIndex()) {
+        List<String> inheritedFileNames = inheritedSegments.removeSegmentsBefore(oldestNeededIndex);
+        if (!inheritedFileNames.isEmpty() || oldestNeededIndex > writer.getOldestSegmentIndex()) {
             List<Integer> segmentNumbers = writer.removeSegmentsBefore(oldestNeededIndex);
             Manifest manifest = createManifest();
             long activeCount = writer.getSegmentIndex() - oldestNeededIndex + 1;
@@ -239,6 +264,9 @@ final class WriteAheadLog implements Closeable {
             tasks.executeInBackground(() -> {
                 manifest.writeTo(environment.directory());
                 pool.releaseSegments(segmentNumbers, maxSpareCount);
+                for (String name : inheritedFileNames) {
+                    environment.directory().delete(name);
+                }
             });
         }
         if (writer.isSpareNeeded()) {
@@ -248,13 +276,16 @@ final class WriteAheadLog implements Closeable {
 
     private Manifest createManifest() {
         return new Manifest(
+                formatVersion,
                 options.nodeName(),
-                runNumber,
-                runId,
-                options.blockSizeBytes(),
-                options.segmentSizeBytes(),
-                writer.getOldestFrameSequence(),
-                writer.getSyncedFrameSequence());
+                inheritedSegments.listRuns(),
+                new WalRun(
+                        runNumber,
+                        runId,
+                        options.blockSizeBytes(),
+                        options.segmentSizeBytes(),
+                        writer.getOldestFrameSequence(),
+                        writer.getSyncedFrameSequence()));
     }
 
     @Override

@@ -81,6 +81,17 @@ class FileVerificationTest implements StorageListener {
         assertStorageFails(CHECKPOINT, "deleted or renamed");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"wal-1-0", "wal-1-1"})
+    void detectsAnOverwrittenSegmentOfAnInheritedRun(String name) throws IOException {
+        storage.enableInheritance();
+        assertThat(appendEntry(1)).isTrue();
+        storage.close();
+        openStorage();
+        overwriteFile(name, new byte[SEGMENT_SIZE_BYTES]);
+        assertStorageFails(name, "overwritten");
+    }
+
     @Test
     void detectsARenamedDirectory() throws IOException {
         Files.move(dataPath, rootPath.resolve("renamed"));

@@ -16,8 +16,9 @@ public final class DecayingPeak {
     }
 
     public void addSample(long delayNanos, long nowNanos) {
-        boolean belowPeak = 2 * delayNanos < peakNanos && nowNanos - peakTimeNanos < halfLifeNanos;
-        if (!belowPeak && delayNanos > getPeakNanos(nowNanos)) {
+        // The tangent of the decay is a lower bound of it, and saves the exponential function for most samples.
+        double minPeakNanos = (double) peakNanos * (1 + LOG_OF_TWO * (peakTimeNanos - nowNanos) / halfLifeNanos);
+        if (delayNanos >= minPeakNanos && delayNanos > getPeakNanos(nowNanos)) {
             peakNanos = delayNanos;
             peakTimeNanos = nowNanos;
         }

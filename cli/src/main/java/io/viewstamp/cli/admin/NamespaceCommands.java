@@ -11,17 +11,22 @@ import io.viewstamp.client.LockWaitStatus;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaits;
+import io.viewstamp.protocol.NamespaceConfiguration;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.protocol.RecoveryPreview;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.StatusRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +41,7 @@ import picocli.CommandLine.Parameters;
             NamespaceCommands.ListAll.class,
             NamespaceCommands.Delete.class,
             NamespaceCommands.Resize.class,
+            NamespaceCommands.Configure.class,
             NamespaceCommands.SetQuota.class,
             NamespaceCommands.SetLockWait.class,
             NamespaceCommands.Move.class,
@@ -57,14 +63,24 @@ public final class NamespaceCommands {
                 names = "--nodes",
                 split = ",",
                 paramLabel = "NODE",
-                description = "The initial members, the primary first. Default: automatic placement.")
+                description =
+                        "The members, the first primary first. The balancer leaves them there. Default: automatic placement.")
         List<String> nodes = List.of();
 
         @Option(names = "--quota-bytes", paramLabel = "N", description = "Limit of stored bytes. Default: 256 MiB.")
         long quotaBytes;
 
+        @Mixin
+        ConfigurationOptions settings = new ConfigurationOptions();
+
         @Override
         protected int run(ViewstampClient client) {
+            NamespaceConfiguration configuration = settings.toChange();
+            if (!nodes.isEmpty() && ChosenNodes.isSupported(client.getAdmin())) {
+                configuration = Configurations.applyChange(configuration, ChosenNodes.toChange(nodes));
+            } else if (!nodes.isEmpty()) {
+                getTerminal().printDiagnostic(ChosenNodes.UNSUPPORTED_NOTE);
+            }
             Route route = client.getAdmin()
                     .createNamespace(CreateNamespaceRequest.newBuilder()
                             .setNamespace(name)
@@ -72,6 +88,7 @@ public final class NamespaceCommands {
                                     replicas.count == ReplicasOption.DEFAULT_COUNT ? nodes.size() : replicas.count)
                             .addAllNodes(nodes)
                             .setQuotaBytes(quotaBytes)
+                            .setConfiguration(configuration)
                             .build());
             return reportRoute(
                     "created namespace " + name,
@@ -152,30 +169,120 @@ public final class NamespaceCommands {
     @Command(
             name = "move",
             header = "Move the replicas to the given nodes.",
-            description = "The balancer may move them again unless it is paused. " + AdminCommand.LONG_TIMEOUT_NOTE)
+            description = "The balancer leaves them there until: namespace configure NAME --any-nodes. "
+                    + AdminCommand.LONG_TIMEOUT_NOTE)
     static final class Move extends NamedCommand {
         @Option(names = "--to", required = true, split = ",", paramLabel = "NODE", description = "All new members.")
         List<String> nodes = List.of();
 
         @Override
         protected int run(ViewstampClient client) {
-            getLongTimeoutAdmin(client).moveNamespace(name, nodes);
+            Admin admin = getLongTimeoutAdmin(client);
+            if (!NamespaceNames.isValid(name)) {
+                admin.moveNamespace(name, nodes);
+            } else if (ChosenNodes.isSupported(admin)) {
+                ChosenNodes.moveNamespace(admin, name, nodes);
+            } else {
+                admin.moveNamespace(name, nodes);
+                getTerminal().printDiagnostic(ChosenNodes.UNSUPPORTED_NOTE);
+            }
             return reportDone("namespace " + name + " is on " + String.join(",", nodes));
         }
     }
 
     @Command(
-            name = "set-quota",
-            header = "Change the limit of stored bytes.",
-            description = "A quota below the stored bytes deletes nothing, and refuses the writes that add to them.")
-    static final class SetQuota extends NamedCommand {
-        @Option(names = "--quota-bytes", required = true, paramLabel = "N", description = "The new limit, at least 1.")
-        long quotaBytes;
+            name = "configure",
+            header = "Change or show the settings of a namespace.",
+            description = "Changes the settings whose options are given, and prints all.")
+    static final class Configure extends NamedCommand {
+        @Mixin
+        ConfigurationOptions settings = new ConfigurationOptions();
+
+        @Option(
+                names = "--any-nodes",
+                description = "Let the balancer move it from the nodes of 'create --nodes' or 'move'.")
+        boolean allowsAnyNodes;
 
         @Override
         protected int run(ViewstampClient client) {
-            client.getAdmin().setQuota(name, quotaBytes);
-            return reportDone("namespace " + name + " has a quota of " + quotaBytes + " bytes");
+            NamespaceConfiguration change = settings.toChange();
+            if (allowsAnyNodes) {
+                change = Configurations.applyChange(change, ChosenNodes.toChange(List.of()));
+            }
+            if (!Configurations.isEmpty(change)) {
+                client.getAdmin().configureNamespace(name, change);
+            }
+            NamespaceConfiguration current = client.getNamespace(name).getInfo().getConfiguration();
+            if (change.getRequiredLabels().getNamesCount() > 0) {
+                warnOfMissingLabels(
+                        client.getAdmin(), change.getRequiredLabels().getNamesList());
+            }
+            printResult(
+                    ConfigurationOptions.formatTable(current),
+                    result -> ConfigurationOptions.putFields(result.put("namespace", name), current));
+            return ExitCode.SUCCESS;
+        }
+
+        /** A mistyped label would otherwise stop the namespace's repairs unnoticed. */
+        private void warnOfMissingLabels(Admin admin, List<String> labels) {
+            int replicaCount = admin.getStatus(
+                            StatusRequest.newBuilder().setNamespace(name).build())
+                    .getNamespaces(0)
+                    .getMembersCount();
+            int nodeCount = KnownNodes.listAliveWithLabels(admin, labels).size();
+            if (nodeCount < replicaCount) {
+                getTerminal()
+                        .printDiagnostic("only " + nodeCount + " live nodes have the labels " + labels
+                                + ", but namespace " + name + " has " + replicaCount
+                                + " replicas; no other node will replace a failed one");
+            }
+        }
+    }
+
+    @Command(
+            name = "set-quota",
+            header = "Change or show the limits of a namespace.",
+            description =
+                    "Changes the limits whose options are given, and prints all. No limit ends a session or a watch.")
+    static final class SetQuota extends NamedCommand {
+        @Option(
+                names = "--quota-bytes",
+                paramLabel = "N",
+                description =
+                        "Limit of stored bytes, at least 1. A lower one deletes nothing, and refuses further growth.")
+        @Nullable
+        Long quotaBytes;
+
+        @Mixin
+        LimitOptions limits = new LimitOptions();
+
+        @Override
+        protected int run(ViewstampClient client) {
+            NamespaceConfiguration change = limits.toChange();
+            if (quotaBytes != null && quotaBytes < 1) {
+                throw CommandException.ofUsage("quota_bytes=" + quotaBytes + " is below 1");
+            }
+            // A cluster that is not fully upgraded refuses this change, and then nothing else has changed.
+            if (!Configurations.isEmpty(change)) {
+                client.getAdmin().configureNamespace(name, change);
+            }
+            if (quotaBytes != null) {
+                client.getAdmin().setQuota(name, quotaBytes);
+            }
+            NamespaceInfo info = client.getNamespace(name).getInfo();
+            Table table = new Table("LIMIT", "VALUE");
+            table.addRow("quota bytes", info.getQuotaBytes());
+            LimitOptions.addRows(table, info.getConfiguration());
+            printResult(
+                    table,
+                    result -> LimitOptions.putFields(
+                            result.put(
+                                            "message",
+                                            "namespace " + name + " has a quota of " + info.getQuotaBytes() + " bytes")
+                                    .put("namespace", name)
+                                    .put("quota_bytes", info.getQuotaBytes()),
+                            info.getConfiguration()));
+            return ExitCode.SUCCESS;
         }
     }
 

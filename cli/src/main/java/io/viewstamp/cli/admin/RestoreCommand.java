@@ -73,6 +73,9 @@ public final class RestoreCommand extends TransferCommand {
                     Files.isDirectory(file) ? HistoryDirectory.listHistories(file) : new TreeMap<>();
             if (!histories.isEmpty()) {
                 restoreHistories(client, histories);
+                if (!allNamespaces && !histories.containsKey(getNamespaceName())) {
+                    getTerminal().printDiagnostic("the restored keys are those of namespace " + histories.firstKey());
+                }
             } else if (restorePoint.isPresent()) {
                 throw CommandException.ofUsage(
                         "FILE " + file + " is no directory of backup --follow, which --at-revision and --at-time need");

@@ -31,8 +31,8 @@ final class StatusFormat {
         List<String> sections = new ArrayList<>();
         sections.add(summary + " (reported by " + Text.escapeControls(status.getReportingNode()) + ")");
 
-        Table nodes =
-                new Table("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "PRIMARIES", "MEMORY", "DISK", "CONNECTIONS");
+        Table nodes = new Table(
+                "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "PRIMARIES", "MEMORY", "DISK", "CONNECTIONS", "LABELS");
         for (NodeStatus node : status.getNodesList()) {
             nodes.addRow(
                     node.getName(),
@@ -43,7 +43,8 @@ final class StatusFormat {
                     node.getPrimaryCount(),
                     formatUsage(node, "memory_bytes"),
                     formatUsage(node, "disk_bytes"),
-                    formatUsage(node, "connections"));
+                    formatUsage(node, "connections"),
+                    String.join(",", node.getLabelsList()));
         }
         sections.add(nodes.toString());
         status.getNodesList().forEach(node -> sections.addAll(describeFaults(node)));
@@ -177,6 +178,7 @@ final class StatusFormat {
                     .put("primary_count", node.getPrimaryCount())
                     .putArray("stale_group_ids");
             node.getStaleGroupIdsList().forEach(groupId -> staleGroupIds.add(Long.toUnsignedString(groupId)));
+            node.getLabelsList().forEach(object.putArray("labels")::add);
             ObjectNode faultyLinks = object.putObject("faulty_links");
             node.getFaultyLinksList().forEach(link -> faultyLinks.put(link.getPeer(), link.getReason()));
             ObjectNode resources = object.putObject("resources");

@@ -7,6 +7,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.agent.AgentProtocol;
 import io.viewstamp.protocol.ReportExitRequest;
+import io.viewstamp.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,8 +45,11 @@ public final class Agent implements AutoCloseable {
         verifier = new PeerVerifier();
         // Fails at once on a kernel before 5.3, and under a seccomp profile that forbids the call.
         system.close(system.openPidfd(Math.toIntExact(ProcessHandle.current().pid())));
+        ExitReporter.loadReportCode();
         files = SocketFiles.create(system, socket);
-        reporter = new ExitReporter(client);
+        reporter = new ExitReporter(report -> client.getNamespace(report.getNamespace())
+                .getRaw()
+                .call(Request.newBuilder().setReportExit(report).build()));
     }
 
     /** Listens on {@code socket} until the JVM exits. */
@@ -233,7 +237,7 @@ public final class Agent implements AutoCloseable {
     /** Returns true if the registration has ended, with or without a report. */
     private boolean finishRegistration(Registration registration) {
         if (registration.isExitProven()) {
-            registration.sessions.forEach(report -> reporter.reportExit(registration.pid, report));
+            reporter.reportExit(registration.pid, registration.sessions);
         } else if (registration.socket != CLOSED) {
             return false;
         } else if (!registration.sessions.isEmpty()) {

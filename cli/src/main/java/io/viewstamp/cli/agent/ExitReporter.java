@@ -1,14 +1,18 @@
 package io.viewstamp.cli.agent;
 
-import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.ReportExitRequest;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,27 +31,47 @@ final class ExitReporter {
 
     private static final long RETRY_DELAY_MILLIS = 1000;
 
-    private final ViewstampClient client;
+    /** Per process and group, so that the reports of a process with many sessions do not delay those of others. */
+    static final int MAX_PENDING_REPORT_COUNT = 32;
+
+    private final Function<ReportExitRequest, CompletableFuture<Response>> sender;
 
     /** By probe, whether its last attempt has failed. */
     private Map<ReportExitRequest, AtomicBoolean> probes = new HashMap<>();
 
     private long lastProbeNanos = System.nanoTime();
 
-    ExitReporter(ViewstampClient client) {
-        this.client = client;
+    ExitReporter(Function<ReportExitRequest, CompletableFuture<Response>> sender) {
+        this.sender = sender;
+    }
+
+    /** Runs a report that is never sent. Linking that code would otherwise delay the first exit's reports by 13 to 18 ms. */
+    static void loadReportCode() {
+        new ExitReporter(_ -> new CompletableFuture<>()).reportExit(0, List.of(ReportExitRequest.getDefaultInstance()));
     }
 
     static String describeSession(ReportExitRequest report) {
         return "session " + report.getSession().getSessionId() + " of namespace " + report.getNamespace();
     }
 
-    void reportExit(int pid, ReportExitRequest report) {
-        sendReport(pid, report, System.nanoTime());
+    void reportExit(int pid, Collection<ReportExitRequest> reports) {
+        long exitNanos = System.nanoTime();
+        Map<Long, Queue<ReportExitRequest>> queuesByGroupId = reports.stream()
+                .collect(Collectors.groupingBy(
+                        ReportExitRequest::getGroupId, Collectors.toCollection(ConcurrentLinkedQueue::new)));
+        for (Queue<ReportExitRequest> queue : queuesByGroupId.values()) {
+            for (int count = 0; count < MAX_PENDING_REPORT_COUNT && !queue.isEmpty(); count++) {
+                sendNextReport(pid, queue, exitNanos);
+            }
+        }
     }
 
-    private void sendReport(int pid, ReportExitRequest report, long exitNanos) {
-        var _ = sendRequest(report).whenComplete((response, error) -> {
+    private void sendNextReport(int pid, Queue<ReportExitRequest> queue, long exitNanos) {
+        ReportExitRequest report = queue.poll();
+        if (report == null) {
+            return;
+        }
+        var _ = sender.apply(report).whenComplete((response, error) -> {
             long delayNanos = System.nanoTime() - exitNanos;
             if (error == null) {
                 LOG.info(
@@ -56,9 +80,11 @@ final class ExitReporter {
                         describeSession(report),
                         response.getReportExit().getEnded() ? "was ended" : "was not found",
                         TimeUnit.NANOSECONDS.toMillis(delayNanos));
+                sendNextReport(pid, queue, exitNanos);
             } else if (delayNanos < REPORT_TIMEOUT_NANOS) {
+                queue.add(report);
                 CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
-                        .execute(() -> sendReport(pid, report, exitNanos));
+                        .execute(() -> sendNextReport(pid, queue, exitNanos));
             } else {
                 LOG.warn(
                         "Cannot end {}, whose process {} has exited: {}",
@@ -91,16 +117,10 @@ final class ExitReporter {
         }
         AtomicBoolean hasFailed = previousProbes.getOrDefault(probe, new AtomicBoolean());
         probes.put(probe, hasFailed);
-        var _ = sendRequest(probe).whenComplete((_, error) -> {
+        var _ = sender.apply(probe).whenComplete((_, error) -> {
             if (!hasFailed.getAndSet(error != null) && error != null) {
                 LOG.warn("Cannot report exits to namespace {}: {}", probe.getNamespace(), error.getMessage());
             }
         });
-    }
-
-    private CompletableFuture<Response> sendRequest(ReportExitRequest report) {
-        return client.getNamespace(report.getNamespace())
-                .getRaw()
-                .call(Request.newBuilder().setReportExit(report).build());
     }
 }

@@ -107,6 +107,12 @@ public abstract class ClientCommand extends BaseCommand {
         super.loadOptions(sources);
         sources.applyEnvironment(getTerminal().environment(), List.of("--endpoints", "--namespace", "--timeout"));
         sources.applyEnvironment(getTerminal().environment(), ClientCredentials.OPTION_NAMES);
+        sources.applyEnvironment(getTerminal().environment(), listVariableOptionNames());
+    }
+
+    /** Returns the command's own options that environment variables can set. */
+    protected List<String> listVariableOptionNames() {
+        return List.of();
     }
 
     /** Returns a modifiable map of the variables that connect a child process as this command is connected. */

@@ -21,7 +21,7 @@ public final class Durations {
         return parseInRange(text, MIN, MAX);
     }
 
-    /** The bounds are inclusive, and {@code max} is a number of days. */
+    /** The bounds are inclusive, and {@code max} is a number of days or seconds. */
     public static Duration parseInRange(String text, Duration min, Duration max) {
         if (min.isZero() && text.equals("0")) {
             return Duration.ZERO;
@@ -38,8 +38,8 @@ public final class Durations {
         } while (matcher.regionStart() < matcher.regionEnd());
         Duration duration = Duration.ofNanos(Math.round(totalNanos));
         if (duration.compareTo(min) < 0 || duration.compareTo(max) > 0) {
-            throw new TypeConversionException(
-                    "'" + text + "' is not between " + min.toMillis() + "ms and " + max.toDays() + "d");
+            String maxText = max.toDays() > 0 ? max.toDays() + "d" : max.toSeconds() + "s";
+            throw new TypeConversionException("'" + text + "' is not between " + min.toMillis() + "ms and " + maxText);
         }
         return duration;
     }

@@ -4,6 +4,7 @@ import io.viewstamp.client.FencingToken;
 import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.protocol.HostAndPort;
+import io.viewstamp.protocol.Labels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.TemporalAccessor;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -93,5 +95,19 @@ public final class Parsers {
             throw new TypeConversionException("'" + text + "' is not ELECTION:TOKEN with a numeric token");
         }
         return new FencingToken(text.substring(0, separator), Long.parseLong(token));
+    }
+
+    /** Returns the sorted labels of {@code option}, without surrounding spaces and empty elements. */
+    public static List<String> parseLabels(String option, List<String> texts) {
+        List<String> labels = texts.stream()
+                .map(text -> text.strip().replaceFirst("\\s*=\\s*", "="))
+                .filter(label -> !label.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
+        Labels.findError(labels).ifPresent(error -> {
+            throw CommandException.ofUsage(option + ": " + error);
+        });
+        return labels;
     }
 }

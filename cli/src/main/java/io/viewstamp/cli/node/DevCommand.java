@@ -88,7 +88,7 @@ public final class DevCommand extends BaseCommand {
                 Objects.requireNonNullElse(requestedEtcdBasePort, basePort + ETCD_PORT_OFFSET),
                 nodeCount);
         // All nodes stop together, so none could take over a primary.
-        try (NodeRunner runner = new NodeRunner(Server::abort, null)) {
+        try (NodeRunner runner = new NodeRunner(Server::abort, null, null)) {
             for (int index = 0; index < nodeCount; index++) {
                 String name = getNodeName(index);
                 runner.startMonitoredNode(

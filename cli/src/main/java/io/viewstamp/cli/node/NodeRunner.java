@@ -15,6 +15,7 @@ import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import io.viewstamp.server.budget.NodeBudget;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,13 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class NodeRunner implements AutoCloseable {
     private final Consumer<Server> stopMethod;
     private final @Nullable NodeSecurity security;
+    private final AuditWriter auditWriter;
     private final List<Server> servers = new ArrayList<>();
     private final List<EtcdServer> etcdServers = new ArrayList<>();
     private final List<MonitoringServer> monitoringServers = new ArrayList<>();
     private final CompletableFuture<Signal> stopRequest = new CompletableFuture<>();
 
     /** stopMethod stops one node, with or without a handover of its primaries. security covers all listeners. */
-    NodeRunner(Consumer<Server> stopMethod, @Nullable NodeSecurity security) {
+    NodeRunner(Consumer<Server> stopMethod, @Nullable NodeSecurity security, @Nullable Path auditFile) {
+        this.auditWriter = new AuditWriter(auditFile);
         this.stopMethod = stopMethod;
         this.security = security;
         for (Signal signal : List.of(Signal.TERM, Signal.INT)) {
@@ -45,6 +48,7 @@ final class NodeRunner implements AutoCloseable {
                 }
             });
         }
+        ClassPreloader.initializeClasses();
     }
 
     /** Starts the HTTP listener first, because a liveness probe must succeed while a large state loads. */
@@ -66,6 +70,7 @@ final class NodeRunner implements AutoCloseable {
         try {
             servers.add(Server.start(
                     builder.setSecurity(security)
+                            .setAuditLog(auditWriter)
                             .setExitHandler(reason ->
                                     stopRequest.completeExceptionally(new CommandException(ExitCode.NEGATIVE, reason)))
                             .build(),
@@ -92,7 +97,8 @@ final class NodeRunner implements AutoCloseable {
                     eventLoopCount,
                     budget.getBuffers(),
                     budget.getConnectionsByHost(),
-                    security)));
+                    security,
+                    auditWriter)));
         } catch (IOException e) {
             throw new CommandException(ExitCode.NEGATIVE, "cannot start the etcd API: " + CommandException.describe(e));
         }
@@ -123,5 +129,6 @@ final class NodeRunner implements AutoCloseable {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             servers.forEach(server -> executor.execute(() -> stopMethod.accept(server)));
         }
+        auditWriter.close();
     }
 }

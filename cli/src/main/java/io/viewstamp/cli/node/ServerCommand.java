@@ -5,6 +5,7 @@ import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.cli.command.Parsers;
 import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.protocol.HostAndPort;
@@ -61,6 +62,13 @@ public final class ServerCommand extends BaseCommand {
 
     @Option(names = "--zone", paramLabel = "ZONE", description = "The failure domain. Replicas spread over zones.")
     String zone = "";
+
+    @Option(
+            names = "--label",
+            split = ",",
+            paramLabel = "KEY=VALUE",
+            description = "A label that namespaces can require. May be repeated.")
+    List<String> labels = List.of();
 
     @Option(
             names = "--replacement-timeout",
@@ -132,6 +140,13 @@ public final class ServerCommand extends BaseCommand {
     @Option(names = "--insecure", description = "Allow unencrypted, unauthenticated access on a non-loopback address.")
     boolean insecure;
 
+    @Option(
+            names = "--audit-log",
+            paramLabel = "FILE",
+            description = "Append a JSON line for each write and administrative change, without values.")
+    @Nullable
+    Path auditFile;
+
     @Option(names = "--config", paramLabel = "FILE", description = "A TOML file with lines such as: zone = \"a\"")
     @Nullable
     Path configFile;
@@ -156,7 +171,7 @@ public final class ServerCommand extends BaseCommand {
         getTerminal().makeErrorNonBlocking();
         ServerOptions.Builder builder = createBuilder();
         try (NodeSecurity security = securityOptions.startSecurity(requireOption("--name", name));
-                NodeRunner runner = new NodeRunner(Server::close, security)) {
+                NodeRunner runner = new NodeRunner(Server::close, security, auditFile)) {
             if (httpAddress == null) {
                 runner.startNode(builder);
             } else {
@@ -193,6 +208,7 @@ public final class ServerCommand extends BaseCommand {
                 .setAdvertisedAddress(
                         Objects.requireNonNullElse(advertisedAddress, listen).toString())
                 .setZone(zone.strip())
+                .setLabels(Parsers.parseLabels("--label", labels))
                 .setRuntimeDirectory(runtimeDirectory)
                 .setTrustDisk(trustDisk)
                 .setEventLoopCount(eventLoopCount);

@@ -14,6 +14,8 @@ import io.viewstamp.client.Page;
 import io.viewstamp.client.PrefixCache;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.SessionOverview;
+import io.viewstamp.client.ShardHandler;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.ShardOwners;
 import io.viewstamp.client.ShardSetAdmin;
 import io.viewstamp.client.ShardSetOverview;
@@ -38,6 +40,7 @@ import io.viewstamp.client.internal.shardset.ShardOwnersStream;
 import io.viewstamp.client.internal.shardset.ShardSetDecoder;
 import io.viewstamp.client.internal.watch.DefaultPrefixCache;
 import io.viewstamp.client.internal.watch.WatchEventDispatcher;
+import io.viewstamp.client.internal.worker.WorkerRunner;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Empty;
@@ -135,14 +138,13 @@ final class DefaultNamespace implements Namespace {
     public CompletableFuture<Optional<Entry>> getAsync(ByteString key) {
         RangeRequest range =
                 RangeRequest.newBuilder().setKey(key).setRevision(revision).build();
-        return raw.read(Request.newBuilder().setRange(range), range, response -> findFirstEntry(response.getRange()));
+        return raw.readRange(range, response -> findFirstEntry(response.getRange()));
     }
 
     @Override
     public CompletableFuture<Page> getRangeAsync(KeyRange keys, int limit) {
         RangeRequest range = createRange(keys, limit, revision);
-        return raw.read(
-                Request.newBuilder().setRange(range),
+        return raw.readRange(
                 range,
                 response -> new Page(
                         response.getRange().getKeyValuesList().stream()
@@ -209,6 +211,18 @@ final class DefaultNamespace implements Namespace {
                 Command.newBuilder().setTxn(attachSession(txn)),
                 response -> toResult(
                         response.getWrite().getTxn(), response.getWrite().getRevision()));
+    }
+
+    @Override
+    public void runWorker(
+            String shardSet,
+            int shardCount,
+            String workerName,
+            Duration ttl,
+            ShardOptions options,
+            ShardHandler handler)
+            throws InterruptedException {
+        new WorkerRunner(this, raw.getContext(), handler).runWorker(shardSet, shardCount, workerName, ttl, options);
     }
 
     @Override
@@ -336,8 +350,7 @@ final class DefaultNamespace implements Namespace {
                     }
                 },
                 future::fail);
-        raw.submitCall(
-                Call.createRead(raw.getChannel(), Request.newBuilder().setRange(range), completion), range, completion);
+        raw.submitCall(Call.createRangeRead(raw.getChannel(), range, completion), range, completion);
     }
 
     private <T> CompletableFuture<T> write(Command.Builder command, Function<Response, T> decoder) {

@@ -1,6 +1,5 @@
 package io.viewstamp.client.netty;
 
-import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -96,15 +95,14 @@ final class NettyConnection implements Transport.Connection {
     }
 
     @Override
-    public void send(MessageLite message) {
+    public void send(byte[] frame) {
         if (closed) {
             return;
         }
-        byte[] bytes = message.toByteArray();
         if (outputBuffer == null) {
-            outputBuffer = ByteBufAllocator.DEFAULT.ioBuffer(Math.max(1024, Integer.BYTES + bytes.length));
+            outputBuffer = ByteBufAllocator.DEFAULT.ioBuffer(Math.max(1024, Integer.BYTES + frame.length));
         }
-        outputBuffer.writeInt(bytes.length).writeBytes(bytes);
+        outputBuffer.writeInt(frame.length).writeBytes(frame);
         if (connected && channel != null && outputBuffer.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
             channel.write(outputBuffer);
             outputBuffer = null;
@@ -199,7 +197,7 @@ final class NettyConnection implements Transport.Connection {
                 } else if (input.readableBytes() < Integer.BYTES + frameBytes) {
                     break;
                 } else {
-                    ByteBuffer frame = input.nioBuffer(input.readerIndex() + Integer.BYTES, frameBytes);
+                    ByteBuffer frame = input.internalNioBuffer(input.readerIndex() + Integer.BYTES, frameBytes);
                     input.skipBytes(Integer.BYTES + frameBytes);
                     listener.onFrame(frame);
                 }

@@ -13,8 +13,12 @@ public interface Transport {
 
     /** The sending side of a connection. */
     interface Connection {
-        /** Sends {@code message} as one frame; buffers it while the connection is being established. */
-        void send(MessageLite message);
+        /** Sends {@code frame} with a length prefix; buffers it while the connection is being established. May keep the array. */
+        void send(byte[] frame);
+
+        default void send(MessageLite message) {
+            send(message.toByteArray());
+        }
 
         /** Closes the connection. The client ignores later calls to the listener. */
         void close();

@@ -15,6 +15,9 @@ public final class BufferBudget {
     /** Each priority of calls may use this fraction of the limit even while others have exhausted the budget. */
     private static final int GUARANTEED_SHARE_DIVISOR = 16;
 
+    /** A connection must leave this fraction of its own watches available, so that its leak stops only itself. */
+    private static final int SPARE_DIVISOR = 4;
+
     public enum Priority {
         /** Has only its guaranteed share. */
         UNAUTHENTICATED_CALL(0),
@@ -72,6 +75,12 @@ public final class BufferBudget {
     /** Returns true if the budget has no room for a large message, of this API or of the native one. */
     public boolean isNearlyExhausted() {
         return !hasRoom(Priority.LARGE_MESSAGE, MAX_SMALL_BYTES);
+    }
+
+    /** Returns false if a connection whose watches have {@code watchBytes} must leave the rest to other clients. */
+    public boolean leavesRoomForOthers(long watchBytes) {
+        return watchBytes <= getGuaranteedShareBytes() / SPARE_DIVISOR
+                || hasRoom(Priority.LONG_CALL, watchBytes / SPARE_DIVISOR);
     }
 
     private boolean hasRoom(Priority priority, long addedBytes) {

@@ -6,7 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.viewstamp.etcd.budget.BufferBudget.Priority;
 import io.viewstamp.etcd.keyspace.Keyspace;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes gRPC's events to a handler, which exists only once the call's namespace has been found. */
@@ -14,7 +14,7 @@ public final class CallListener<Q, R> extends ServerCall.Listener<EncodedRequest
     public final EtcdCall<R> call;
     public final ClientConnection connection;
     private final MethodDescriptor<Q, R> method;
-    private final Consumer<Q> accessCheck;
+    private final BiConsumer<EtcdCall<R>, Q> accessCheck;
     private @Nullable CallHandler<Q, R> handler;
 
     /** Null until the namespace has been found. */
@@ -29,7 +29,10 @@ public final class CallListener<Q, R> extends ServerCall.Listener<EncodedRequest
     private boolean isEnded;
 
     private CallListener(
-            EtcdCall<R> call, ClientConnection connection, MethodDescriptor<Q, R> method, Consumer<Q> accessCheck) {
+            EtcdCall<R> call,
+            ClientConnection connection,
+            MethodDescriptor<Q, R> method,
+            BiConsumer<EtcdCall<R>, Q> accessCheck) {
         this.method = method;
         this.call = call;
         this.connection = connection;
@@ -42,7 +45,7 @@ public final class CallListener<Q, R> extends ServerCall.Listener<EncodedRequest
             ServerCall<EncodedRequest, R> call,
             Metadata headers,
             Priority priority,
-            Consumer<Q> accessCheck) {
+            BiConsumer<EtcdCall<R>, Q> accessCheck) {
         ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
         if (connection == null || !connection.channel.isOpen() || connection.loopConnections.isStopping()) {
             throw EtcdErrors.SERVER_STOPPED.asRuntimeException();
@@ -118,7 +121,7 @@ public final class CallListener<Q, R> extends ServerCall.Listener<EncodedRequest
         call.onRequestComplete();
         try {
             if (!target.isEnded()) {
-                accessCheck.accept(request);
+                accessCheck.accept(call, request);
                 target.onRequest(request);
             }
         } catch (RuntimeException e) {

@@ -1,25 +1,20 @@
 package io.viewstamp.etcd.call;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.grpc.Attributes;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http2.Http2Connection;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2Error;
 import io.viewstamp.etcd.budget.BufferBudget.Priority;
 import io.viewstamp.etcd.budget.BufferBudget.Reservation;
 import io.viewstamp.security.Authenticator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of an etcd client: its open calls, the input that no call has requested, and its transfer rate. */
@@ -39,6 +34,13 @@ public final class ClientConnection extends ChannelDuplexHandler {
     public final Channel channel;
     public final LoopConnections loopConnections;
     public final @Nullable Authenticator authenticator;
+
+    /** Identifies this connection to the limits per client of a namespace. */
+    public final long clientId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
+    /** The estimated size of the watches of all its streams. */
+    public long watchBytes;
+
     final Set<CallListener<?, ?>> calls = new HashSet<>();
     /** The calls whose first message has not arrived. */
     final Set<CallListener<?, ?>> emptyCalls = new HashSet<>();
@@ -46,6 +48,8 @@ public final class ClientConnection extends ChannelDuplexHandler {
     private final Reservation unrequestedInput;
     private final Reservation incompleteHeaders;
     private boolean isAuthenticated;
+    private boolean isHttp1;
+    private long unrequestedBytes;
     private @Nullable ClientPings pings;
     private long transferredBytes;
     private long pendingBytesAtIntervalStart;
@@ -74,7 +78,11 @@ public final class ClientConnection extends ChannelDuplexHandler {
 
     /** Returns true for a connection of the JSON gateway. */
     boolean isHttp1() {
-        return channel.pipeline().get(Http2ConnectionHandler.class) == null;
+        return isHttp1;
+    }
+
+    public void markAsHttp1() {
+        isHttp1 = true;
     }
 
     public boolean isAuthenticated() {
@@ -107,15 +115,20 @@ public final class ClientConnection extends ChannelDuplexHandler {
         if (!channel.isOpen()) {
             return CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException());
         }
+        if (isHttp1) {
+            // HTTP/1 has no PING, so the JSON gateway knows only that the connection is open.
+            return CompletableFuture.completedFuture(true);
+        }
         if (pings == null) {
-            Http2ConnectionHandler http2 = channel.pipeline().get(Http2ConnectionHandler.class);
-            if (http2 == null) {
-                // HTTP/1 has no PING, so the JSON gateway knows only that the connection is open.
-                return CompletableFuture.completedFuture(true);
-            }
-            pings = new ClientPings(channel, http2);
+            pings = new ClientPings(channel);
         }
         return pings.startRoundTrip();
+    }
+
+    public void onPingAcknowledged(long payload) {
+        if (pings != null) {
+            pings.onPingAcknowledged(payload);
+        }
     }
 
     boolean arePingsStalled() {
@@ -162,13 +175,14 @@ public final class ClientConnection extends ChannelDuplexHandler {
         transferredBytes += message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
     }
 
+    /** Counts input that is buffered beyond the requested messages. {@code byteCount} is negative for its release. */
+    public void addUnrequestedBytes(int byteCount) {
+        unrequestedBytes += byteCount;
+    }
+
     private void reserveUnrequestedInput() {
-        Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
-        if (handler != null) {
-            Http2Connection http2 = handler.connection();
-            if (!unrequestedInput.tryResize(http2.local().flowController().unconsumedBytes(http2.connectionStream()))) {
-                closeChannel();
-            }
+        if (!unrequestedInput.tryResize(unrequestedBytes)) {
+            closeChannel();
         }
     }
 
@@ -198,24 +212,6 @@ public final class ClientConnection extends ChannelDuplexHandler {
         pendingBytesAtIntervalStart = pendingBytes;
         transferredBytes = 0;
         return isStalled;
-    }
-
-    /**
-     * Sends a frame that gRPC clients report as RESOURCE_EXHAUSTED with {@code reason}. The connection stays open, because
-     * a reset could overtake the frame.
-     */
-    public void refuseConnection(String reason) {
-        Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
-        ChannelHandlerContext context = channel.pipeline().context(handler);
-        handler.encoder()
-                .frameWriter()
-                .writeGoAway(
-                        context,
-                        0,
-                        Http2Error.ENHANCE_YOUR_CALM.code(),
-                        Unpooled.copiedBuffer(reason, UTF_8),
-                        context.newPromise());
-        context.flush();
     }
 
     /** Bypasses HTTP/2 and TLS, which would wait for the client. */

@@ -2,10 +2,7 @@ package io.viewstamp.etcd.call;
 
 import io.grpc.Status;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.protocol.ReleaseTickets;
@@ -14,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/2 round trips to the client of one connection, with one PING in flight. */
-final class ClientPings extends Http2FrameListenerDecorator {
-    /** Differs from the payloads of gRPC's own pings. */
+final class ClientPings {
+    /** Differs from the payloads of the connection's other pings. */
     private static final long PAYLOAD = 0x7669657773746D70L;
 
     private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
@@ -29,19 +26,15 @@ final class ClientPings extends Http2FrameListenerDecorator {
     private static final long MAX_ROUND_TRIP_NANOS =
             TimeUnit.MILLISECONDS.toNanos(ReleaseTickets.MAX_LIFETIME_MILLIS) * 3 / 4;
 
-    private final Http2ConnectionHandler handler;
-    private final ChannelHandlerContext context;
+    private final Channel channel;
     private @Nullable CompletableFuture<Boolean> sentPing;
     private @Nullable CompletableFuture<Boolean> nextPing;
     private long sentNanos;
     private long lastRoundTripNanos;
 
     /** {@code channel} must be open. */
-    ClientPings(Channel channel, Http2ConnectionHandler handler) {
-        super(handler.decoder().frameListener());
-        this.handler = handler;
-        context = channel.pipeline().context(handler);
-        handler.decoder().frameListener(this);
+    ClientPings(Channel channel) {
+        this.channel = channel;
         var _ = channel.closeFuture().addListener(_ -> {
             failPing(sentPing);
             failPing(nextPing);
@@ -62,7 +55,7 @@ final class ClientPings extends Http2FrameListenerDecorator {
             sendNextPing();
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        var timer = context.executor()
+        var timer = channel.eventLoop()
                 .schedule(
                         () -> result.completeExceptionally(TIMED_OUT.asRuntimeException()),
                         Keyspace.TIMEOUT.toMillis(),
@@ -83,20 +76,16 @@ final class ClientPings extends Http2FrameListenerDecorator {
         nextPing = null;
         if (sentPing != null) {
             sentNanos = System.nanoTime();
-            var _ = handler.encoder().writePing(context, false, PAYLOAD, context.newPromise());
-            context.flush();
+            channel.pipeline().fireUserEventTriggered(new DefaultHttp2PingFrame(PAYLOAD));
         }
     }
 
-    @Override
-    public void onPingAckRead(ChannelHandlerContext readContext, long payload) throws Http2Exception {
+    void onPingAcknowledged(long payload) {
         CompletableFuture<Boolean> ping = sentPing;
         if (payload == PAYLOAD && ping != null) {
             lastRoundTripNanos = System.nanoTime() - sentNanos;
             sendNextPing();
             ping.complete(true);
-        } else {
-            super.onPingAckRead(readContext, payload);
         }
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A decompressed request message. gRPC's own marshaller would parse it before its memory is charged, keep its unknown
+ * A decompressed request message. The method's own marshaller would parse it before its memory is charged, keep its unknown
  * fields, and report a malformed one as an error of the server.
  */
 public final class EncodedRequest {
@@ -91,7 +91,7 @@ public final class EncodedRequest {
         }
     }
 
-    private static Status describeMalformation(IOException cause) {
+    public static Status describeMalformation(IOException cause) {
         return Status.INVALID_ARGUMENT.withDescription("the request message is malformed: " + cause.getMessage());
     }
 }

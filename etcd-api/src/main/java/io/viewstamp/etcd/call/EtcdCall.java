@@ -12,7 +12,9 @@ import io.viewstamp.etcd.budget.BufferBudget;
 import io.viewstamp.etcd.budget.BufferBudget.Priority;
 import io.viewstamp.etcd.budget.BufferBudget.Reservation;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.security.AuditRecord;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gRPC call that accounts for its state, its request and its unsent responses in the {@link BufferBudget}. */
@@ -55,6 +57,7 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
     private int requestHolderCount;
     private boolean isRequestReleased;
     private boolean isWrite;
+    private @Nullable Consumer<AuditRecord.Outcome> outcomeConsumer;
 
     /** Throws if the budget has no room for another call. */
     public EtcdCall(
@@ -91,6 +94,10 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
         return loopConnections.budget.createReservation(priority);
     }
 
+    public ClientConnection getConnection() {
+        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE));
+    }
+
     public BufferBudget getBudget() {
         return loopConnections.budget;
     }
@@ -109,24 +116,22 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
 
     /** Fails if the client has cancelled this call by now, however long its frames are delayed. */
     public CompletableFuture<Boolean> confirmNotCancelled() {
-        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE))
-                .startRoundTrip()
-                .thenApply(_ -> {
-                    if (isCancelled()) {
-                        throw Status.CANCELLED.asRuntimeException();
-                    }
-                    return true;
-                });
+        return getConnection().startRoundTrip().thenApply(_ -> {
+            if (isCancelled()) {
+                throw Status.CANCELLED.asRuntimeException();
+            }
+            return true;
+        });
     }
 
     /** Returns true if the client of this connection does not acknowledge PINGs promptly. */
     public boolean isClientStalled() {
-        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE)).arePingsStalled();
+        return getConnection().arePingsStalled();
     }
 
     /** Returns true if the JSON gateway encodes this call's responses. */
     public boolean isJson() {
-        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE)).isHttp1();
+        return getConnection().isHttp1();
     }
 
     void markAsWrite() {
@@ -203,9 +208,33 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
 
     @Override
     public void sendMessage(R response) {
+        if (outcomeConsumer != null) {
+            reportOutcome(CallAudit.describeResponse(response));
+        }
         unsentBytes = computeReservedBytes(((MessageLite) response).getSerializedSize());
         responses.resize(unsentBytes);
         super.sendMessage(response);
+    }
+
+    /** {@code consumer} is called once, however this unary call ends. */
+    public void setOutcomeConsumer(Consumer<AuditRecord.Outcome> consumer) {
+        outcomeConsumer = consumer;
+    }
+
+    private void reportOutcome(AuditRecord.Outcome outcome) {
+        Consumer<AuditRecord.Outcome> consumer = outcomeConsumer;
+        if (consumer != null) {
+            outcomeConsumer = null;
+            consumer.accept(outcome);
+        }
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+        if (outcomeConsumer != null) {
+            reportOutcome(CallAudit.describeFailure(status));
+        }
+        super.close(status, trailers);
     }
 
     private long computeReservedBytes(long nextResponseBytes) {
@@ -235,6 +264,7 @@ public final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServ
 
     /** gRPC has written or discarded everything. */
     public void onStreamClosed() {
+        reportOutcome(AuditRecord.Outcome.UNKNOWN);
         state.close();
         responses.close();
         releaseRequest();

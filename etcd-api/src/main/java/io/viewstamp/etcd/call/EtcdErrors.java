@@ -45,7 +45,7 @@ public final class EtcdErrors {
      * CANCELLED, and npm's etcd3 also after UNAVAILABLE, UNKNOWN, INTERNAL, ABORTED and RESOURCE_EXHAUSTED. Every other
      * code states that the write was refused.
      */
-    static final Status POSSIBLY_APPLIED = Status.DATA_LOSS;
+    public static final Status POSSIBLY_APPLIED = Status.DATA_LOSS;
 
     // The lock and election services of etcd return plain errors, which gRPC reports as UNKNOWN.
     public static final Status ELECTION_NO_LEADER = Status.UNKNOWN.withDescription("election: no leader");
@@ -102,7 +102,9 @@ public final class EtcdErrors {
 
     static Status toStatus(Failure failure) {
         String message = failure.getMessage();
-        if (failure.getReason() == FailureReason.BUDGET_EXHAUSTED) {
+        if (failure.getReason() == FailureReason.BUDGET_EXHAUSTED
+                || failure.getReason() == FailureReason.RATE_LIMITED
+                || failure.getReason() == FailureReason.CLIENT_LIMITED) {
             return Status.RESOURCE_EXHAUSTED.withDescription(message);
         }
         if (Keyspace.isGrantDelay(failure)) {

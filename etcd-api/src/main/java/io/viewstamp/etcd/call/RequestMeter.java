@@ -1,19 +1,11 @@
 package io.viewstamp.etcd.call;
 
 import io.grpc.Context;
-import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import java.util.function.LongConsumer;
 
 /** Reports the bytes of a request as gRPC buffers them, before the message is complete. */
 public final class RequestMeter extends ServerStreamTracer {
-    public static final Factory FACTORY = new Factory() {
-        @Override
-        public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
-            return new RequestMeter();
-        }
-    };
-
     private static final Context.Key<RequestMeter> CURRENT = Context.key("viewstamp-request-meter");
 
     private LongConsumer listener = _ -> {};

@@ -33,7 +33,9 @@ public final class Forwarder {
         this.client = builder.endpoints(options.nodeAddress())
                 .timeout(Keyspace.TIMEOUT)
                 .eventLoopGroup(loop)
+                .isolateNamespaces(true)
                 .directExecutor()
+                .gateway()
                 .build();
     }
 

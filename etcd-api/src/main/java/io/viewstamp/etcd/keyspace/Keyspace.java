@@ -19,6 +19,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.LimitedRequests;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.RenewSessionsRequest;
@@ -131,7 +132,10 @@ public final class Keyspace {
 
     /** Ignores pending releases, so the result must not tell a client that it still has a key or lease. */
     public CompletableFuture<Response> read(Request.Builder request) {
-        return namespace.getRaw().call(request.build());
+        // Renewals and the steps of locks must not wait behind the reads that a rate or a backlog delays.
+        return namespace
+                .getRaw()
+                .call(request.build(), LimitedRequests.isLimitedRead(request) ? 0 : WriteClass.LEASE.pipelineIndex);
     }
 
     /** Reads the namespace's feature level, unless an earlier read has shown that the upgrade from 0.3.0 is complete. */

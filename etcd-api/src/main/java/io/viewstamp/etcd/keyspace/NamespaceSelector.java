@@ -10,6 +10,8 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,11 @@ public final class NamespaceSelector {
 
     /** A header within this edit distance of {@link #NAMESPACE_HEADER} is taken for a misspelling. */
     private static final int MAX_MISSPELLING_DISTANCE = 4;
+
+    private static final int MAX_CACHED_HEADER_COUNT = 64;
+
+    /** Names of about that length which are no misspelling. Each call of etcd's Go client has one, client-api-version. */
+    private final Set<String> distantHeaderNames = ConcurrentHashMap.newKeySet();
 
     private final String listenerNamespace;
     private final EtcdDomain domain;
@@ -48,18 +55,29 @@ public final class NamespaceSelector {
             return selected;
         }
         domain.checkUnrelated(authority);
-        headers.keys().forEach(NamespaceSelector::checkUnrelatedHeader);
+        headers.keys().forEach(this::checkUnrelatedHeader);
         return NamespaceNames.DEFAULT;
     }
 
-    private static void checkUnrelatedHeader(String name) {
+    private void checkUnrelatedHeader(String name) {
         if ((name.contains("viewstamp") && (name.contains("space") || name.matches(".*[-_.]ns")))
-                || (Math.abs(name.length() - NAMESPACE_HEADER.name().length()) <= MAX_MISSPELLING_DISTANCE
-                        && computeEditDistance(name, NAMESPACE_HEADER.name()) <= MAX_MISSPELLING_DISTANCE)) {
+                || isMisspelledHeader(name)) {
             throw Status.INVALID_ARGUMENT
                     .withDescription("the header '" + name + "' selects no namespace; use " + NAMESPACE_HEADER.name())
                     .asRuntimeException();
         }
+    }
+
+    private boolean isMisspelledHeader(String name) {
+        if (Math.abs(name.length() - NAMESPACE_HEADER.name().length()) > MAX_MISSPELLING_DISTANCE
+                || distantHeaderNames.contains(name)) {
+            return false;
+        }
+        boolean isMisspelled = computeEditDistance(name, NAMESPACE_HEADER.name()) <= MAX_MISSPELLING_DISTANCE;
+        if (!isMisspelled && distantHeaderNames.size() < MAX_CACHED_HEADER_COUNT) {
+            distantHeaderNames.add(name);
+        }
+        return isMisspelled;
     }
 
     private static int computeEditDistance(String source, String target) {

@@ -19,8 +19,11 @@ enum WriteClass {
     /** Its result contains values, whose size only the primary knows. */
     DELETION_WITH_VALUES(2),
 
-    /** Leases, locks, other small ephemeral keys, and compactions. */
+    /** Leases, locks, other small and conditional writes of ephemeral keys, and compactions. */
     LEASE(3),
+
+    /** Small and unconditional writes of ephemeral keys, which a namespace's limit on writes delays. */
+    EPHEMERAL(5),
 
     SMALL(0),
 
@@ -43,7 +46,7 @@ enum WriteClass {
             return LARGE;
         }
         return switch (command.getBodyCase()) {
-            case PUT -> classifyPut(command.getPut());
+            case PUT -> classifyPut(command.getPut(), false);
             case DELETE_RANGE -> classifyDeletion(command.getDeleteRange());
             case TXN -> classifyTxn(command.getTxn());
             default -> LEASE;
@@ -58,7 +61,7 @@ enum WriteClass {
         for (List<TxnOperation> branch : List.of(txn.getSuccessList(), txn.getFailureList())) {
             for (TxnOperation operation : branch) {
                 WriteClass operationClass = switch (operation.getBodyCase()) {
-                    case PUT -> classifyPut(operation.getPut());
+                    case PUT -> classifyPut(operation.getPut(), txn.getComparesCount() > 0);
                     case DELETE_RANGE -> classifyDeletion(operation.getDeleteRange());
                     case RANGE -> classifyRange(operation.getRange());
                     case TXN -> classifyTxn(operation.getTxn());
@@ -70,11 +73,11 @@ enum WriteClass {
         return txnClass;
     }
 
-    private static WriteClass classifyPut(PutRequest put) {
+    private static WriteClass classifyPut(PutRequest put, boolean isConditional) {
         if (put.getReturnPrevious() || put.getKeepValue()) {
             return LARGE;
         }
-        return put.getSessionId() == 0 ? SMALL : LEASE;
+        return put.getSessionId() == 0 ? SMALL : isConditional ? LEASE : EPHEMERAL;
     }
 
     private static WriteClass classifyDeletion(DeleteRangeRequest deletion) {

@@ -26,7 +26,8 @@ public final class LeaseCalls {
 
     private LeaseCalls() {}
 
-    public static CompletableFuture<Etcd.LeaseResponse> grantLease(Keyspace keyspace, Etcd.LeaseGrantRequest request) {
+    public static CompletableFuture<Etcd.LeaseResponse> grantLease(
+            Keyspace keyspace, Etcd.LeaseGrantRequest request, long clientId) {
         if (request.getTtlSeconds() > MAX_TTL_SECONDS) {
             throw EtcdErrors.LEASE_TTL_TOO_LARGE.asRuntimeException();
         }
@@ -39,6 +40,7 @@ public final class LeaseCalls {
         return keyspace.execute(Command.newBuilder()
                         .setOpenSession(OpenSessionRequest.newBuilder()
                                 .setSessionId(id)
+                                .setGatewayClientId(clientId)
                                 .setTtlMillis(TimeUnit.SECONDS.toMillis(ttlSeconds))))
                 .thenApply(result -> createResponse(keyspace, result.getRevision(), id, ttlSeconds));
     }

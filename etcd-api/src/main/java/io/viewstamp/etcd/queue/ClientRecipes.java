@@ -1,5 +1,7 @@
 package io.viewstamp.etcd.queue;
 
+import io.grpc.Context;
+import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -15,7 +17,8 @@ import java.util.function.Function;
 /**
  * The mutex and the election of etcd's Go client create NAME/LEASE if it is absent, and otherwise adopt it by reading it. If a
  * failed Lock or Campaign wrote that key, its {@link QueueHandler} may still be about to withdraw it. An adoption therefore
- * rewrites the key, as a repeated Lock does, which makes the withdrawal fail.
+ * rewrites the key, as a repeated Lock does, which makes the withdrawal fail. The recipes' form of transaction gets the
+ * rewrite within itself, which saves a read and a write; {@link KeyAdoption} covers all other forms.
  */
 public final class ClientRecipes {
     /** With these bounds, a valid transaction stays within all limits when the rewrites are added. */
@@ -27,15 +30,20 @@ public final class ClientRecipes {
 
     /** Executes {@code command}, the translation of {@code request}, with rewrites that its result does not list. */
     public static CompletableFuture<CommandResult> executeWithRewrites(
+            Keyspace keyspace,
+            Context call,
             Etcd.TxnRequest request,
             Command.Builder command,
             Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         List<Etcd.PutRequest> puts = listCandidatePuts(request);
         if (puts.isEmpty()) {
-            return commandExecutor.apply(command);
+            return commandExecutor
+                    .apply(command)
+                    .thenCompose(result -> KeyAdoption.rewriteAdoptedKeys(keyspace, call, request, result));
         }
         // The rewrites come first, so that the client reads the key's new revision.
-        puts.forEach(put -> command.getTxnBuilder().addFailure(0, createRewrite(put)));
+        puts.forEach(put ->
+                command.getTxnBuilder().addFailure(0, TxnOperation.newBuilder().setTxn(createRewrite(put))));
         return commandExecutor.apply(command).thenApply(result -> {
             CommandResult.Builder visibleResult = result.toBuilder();
             if (!result.getTxn().getSucceeded()) {
@@ -45,7 +53,7 @@ public final class ClientRecipes {
         });
     }
 
-    /** Returns the puts of NAME/LEASE that require the absence of their key, if {@code request} otherwise only reads. */
+    /** Returns the puts of NAME/LEASE that depend on the existence of their key, if {@code request} otherwise only reads. */
     private static List<Etcd.PutRequest> listCandidatePuts(Etcd.TxnRequest request) {
         if (request.getSuccessCount() + request.getFailureCount() > MAX_OPERATION_COUNT
                 || request.getSerializedSize() > MAX_REQUEST_BYTES
@@ -55,16 +63,20 @@ public final class ClientRecipes {
         }
         return request.getSuccessList().stream()
                 .map(Etcd.RequestOp::getPut)
-                .filter(put -> put.getLease() != 0
-                        && QueueCalls.isCandidateKey(put.getKey(), put.getLease())
+                .filter(put -> isCandidatePut(put)
                         && request.getCompareList().stream()
-                                .anyMatch(compare -> compare.getKey().equals(put.getKey()) && isAbsenceCheck(compare)))
+                                .anyMatch(
+                                        compare -> compare.getKey().equals(put.getKey()) && isExistenceCheck(compare)))
                 .toList();
     }
 
-    private static boolean isAbsenceCheck(Etcd.Compare compare) {
+    static boolean isCandidatePut(Etcd.PutRequest put) {
+        return put.getLease() != 0 && QueueCalls.isCandidateKey(put.getKey(), put.getLease());
+    }
+
+    /** A comparison with another revision is excluded, because a rewrite would invalidate what its client reads. */
+    static boolean isExistenceCheck(Etcd.Compare compare) {
         return compare.getRangeEnd().isEmpty()
-                && compare.getResult() == Etcd.Compare.Result.EQUAL
                 && switch (compare.getTarget()) {
                     case CREATE -> compare.getCreateRevision() == 0;
                     case VERSION -> compare.getVersion() == 0;
@@ -74,15 +86,14 @@ public final class ClientRecipes {
     }
 
     /** The rewrite names its session, because a full node admits only ephemeral keys. */
-    private static TxnOperation.Builder createRewrite(Etcd.PutRequest put) {
-        return TxnOperation.newBuilder()
-                .setTxn(TxnRequest.newBuilder()
-                        .addCompares(Compare.newBuilder().setKey(put.getKey()).setSessionId(put.getLease()))
-                        .addSuccess(TxnOperation.newBuilder()
-                                .setPut(PutRequest.newBuilder()
-                                        .setKey(put.getKey())
-                                        .setSessionId(put.getLease())
-                                        .setKeepValue(true)
-                                        .setReacquiresLock(true))));
+    static TxnRequest.Builder createRewrite(Etcd.PutRequest put) {
+        return TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder().setKey(put.getKey()).setSessionId(put.getLease()))
+                .addSuccess(TxnOperation.newBuilder()
+                        .setPut(PutRequest.newBuilder()
+                                .setKey(put.getKey())
+                                .setSessionId(put.getLease())
+                                .setKeepValue(true)
+                                .setReacquiresLock(true)));
     }
 }

@@ -62,7 +62,8 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                     keyspace,
                     Etcd.LeaseGrantRequest.newBuilder()
                             .setTtlSeconds(IMPLICIT_LEASE_TTL_SECONDS)
-                            .build());
+                            .build(),
+                    call.getConnection().clientId);
             call.retainRequestDuring(grant);
             continueWith(grant, granted -> joinQueue(queueName, granted.getId(), value));
             return;

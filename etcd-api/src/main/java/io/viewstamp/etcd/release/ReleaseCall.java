@@ -84,7 +84,8 @@ public final class ReleaseCall {
         return KeyCalls.executeTxn(
                 keyspace,
                 request,
-                command -> ClientRecipes.executeWithRewrites(request, command, this::executeDeletions));
+                command -> ClientRecipes.executeWithRewrites(
+                        keyspace, callContext, request, command, this::executeDeletions));
     }
 
     private CompletableFuture<Etcd.HeaderResponse> executeForHeader(Command.Builder command) {

@@ -2,36 +2,30 @@ package io.viewstamp.etcd.server;
 
 import io.grpc.Attributes;
 import io.grpc.Grpc;
-import io.grpc.ServerTransportFilter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.LoopConnections;
 import io.viewstamp.etcd.gateway.GatewayHandler;
+import io.viewstamp.etcd.grpc.GrpcConnection;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.security.NodeSecurity;
-import java.net.SocketAddress;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Limits the connections of all listeners, and adds TLS to each before gRPC sees it. gRPC's own TLS could not close a
- * connection whose certificate has been revoked, so its client would never present a new one. A connection that
- * speaks HTTP/1 goes to the JSON gateway instead.
- */
+/** Limits the connections of all listeners, adds TLS to each, and passes it to gRPC or, for HTTP/1, to the JSON gateway. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing and adding a listener have no result.
-final class AcceptedConnections extends ServerTransportFilter {
+final class AcceptedConnections {
     /** This many connections beyond the budget may wait for the handshake that tells them the reason. Then the oldest is closed. */
     private static final int MAX_REFUSED_CONNECTION_COUNT = 64;
 
@@ -46,18 +40,13 @@ final class AcceptedConnections extends ServerTransportFilter {
     private static final int KEEP_ALIVE_INTERVAL_SECONDS = 10;
     private static final int KEEP_ALIVE_PROBE_COUNT = 3;
 
-    private record Endpoints(
-            @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
-
-    private record Admission(ClientConnection connection, boolean isAdmitted) {}
+    /** The open connections that speak HTTP/2. */
+    final ChannelGroup grpcChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
 
     private final @Nullable NodeSecurity security;
     private final ConnectionBudget budget;
     private final Supplier<LoopConnections> currentLoopConnections;
     private final Queue<ClientConnection> refusedConnections = new ArrayBlockingQueue<>(MAX_REFUSED_CONNECTION_COUNT);
-
-    /** gRPC reveals only the addresses of a connection. */
-    private final Map<Endpoints, Admission> admissions = new ConcurrentHashMap<>();
 
     AcceptedConnections(EtcdOptions options, Supplier<LoopConnections> currentLoopConnections) {
         this.security = options.security();
@@ -65,25 +54,16 @@ final class AcceptedConnections extends ServerTransportFilter {
         this.currentLoopConnections = currentLoopConnections;
     }
 
-    /** Returns the first handler of a listening channel. */
-    ChannelHandler createAcceptHandler(CallRouter router) {
-        return new ChannelInboundHandlerAdapter() {
+    ChannelHandler createInitializer(CallRouter router) {
+        return new ChannelInitializer<>() {
             @Override
-            public void channelRead(ChannelHandlerContext context, Object accepted) {
-                ((Channel) accepted).pipeline().addFirst(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        initializeChannel(channel, router);
-                    }
-                });
-                context.fireChannelRead(accepted);
+            protected void initChannel(Channel channel) {
+                initializeChannel(channel, router);
             }
         };
     }
 
     private void initializeChannel(Channel channel, CallRouter router) {
-        // gRPC's initializer would send HTTP/2 frames at once. It has not run yet, because it was added after this one.
-        ChannelHandler grpcInitializer = channel.pipeline().removeLast();
         String address = String.valueOf(channel.remoteAddress());
         boolean isAdmitted = budget.tryAcquire(address, MAX_UTILIZATION);
         if (isAdmitted) {
@@ -92,36 +72,33 @@ final class AcceptedConnections extends ServerTransportFilter {
         ClientConnection connection = new ClientConnection(
                 channel, currentLoopConnections.get(), security == null ? null : security.secureInboundHttp2(channel));
         channel.pipeline().addFirst(connection);
-        Endpoints endpoints = new Endpoints(channel.localAddress(), channel.remoteAddress());
-        Admission admission = new Admission(connection, isAdmitted);
-        admissions.put(endpoints, admission);
-        channel.closeFuture().addListener(_ -> admissions.remove(endpoints, admission));
+        String refusal = isAdmitted ? null : budget.getTotal().describeRefusal();
         channel.pipeline()
                 .addLast(new ProtocolDetector(
-                        () -> channel.pipeline()
-                                .addLast(new Http2FrameScanner(connection::tryReserveHeaders), grpcInitializer),
-                        () -> addGateway(admission, router)));
+                        () -> addGrpc(connection, refusal, router), () -> addGateway(connection, refusal, router)));
         if (!isAdmitted) {
             addRefusedConnection(connection);
         }
     }
 
-    private void addGateway(Admission admission, CallRouter router) {
-        Channel channel = admission.connection.channel;
+    private void addGrpc(ClientConnection connection, @Nullable String refusal, CallRouter router) {
+        grpcChannels.add(connection.channel);
+        connection
+                .channel
+                .pipeline()
+                .addLast(
+                        new Http2FrameScanner(connection::tryReserveHeaders),
+                        new GrpcConnection(router::getMethod, createAttributes(connection), refusal));
+    }
+
+    private static void addGateway(ClientConnection connection, @Nullable String refusal, CallRouter router) {
+        Channel channel = connection.channel;
+        connection.markAsHttp1();
         // The NIO transport ignores these options.
         channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
         channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_INTERVAL_SECONDS);
         channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, KEEP_ALIVE_PROBE_COUNT);
-        Attributes addresses = Attributes.newBuilder()
-                .set(Grpc.TRANSPORT_ATTR_LOCAL_ADDR, channel.localAddress())
-                .set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, channel.remoteAddress())
-                .build();
-        String refusal = admission.isAdmitted ? null : budget.getTotal().describeRefusal();
-        new GatewayHandler(
-                        router::getMethod,
-                        addAttributes(addresses, admission.connection),
-                        refusal,
-                        EtcdServer.MAX_METADATA_BYTES)
+        new GatewayHandler(router::getMethod, createAttributes(connection), refusal, GrpcConnection.MAX_METADATA_BYTES)
                 .appendTo(channel.pipeline());
     }
 
@@ -136,23 +113,11 @@ final class AcceptedConnections extends ServerTransportFilter {
         connection.channel.eventLoop().schedule(connection::closeChannel, REFUSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Adds {@link ClientConnection#ATTRIBUTE}, unless the connection is refused or has closed. */
-    @Override
-    public Attributes transportReady(Attributes attributes) {
-        Admission admission = admissions.get(new Endpoints(
-                attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
-        if (admission == null || !admission.connection.channel.eventLoop().inEventLoop()) {
-            return attributes;
-        }
-        if (!admission.isAdmitted) {
-            admission.connection.refuseConnection(budget.getTotal().describeRefusal());
-            return attributes;
-        }
-        return addAttributes(attributes, admission.connection);
-    }
-
-    private static Attributes addAttributes(Attributes attributes, ClientConnection connection) {
-        Attributes.Builder result = attributes.toBuilder().set(ClientConnection.ATTRIBUTE, connection);
+    private static Attributes createAttributes(ClientConnection connection) {
+        Attributes.Builder result = Attributes.newBuilder()
+                .set(Grpc.TRANSPORT_ATTR_LOCAL_ADDR, connection.channel.localAddress())
+                .set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, connection.channel.remoteAddress())
+                .set(ClientConnection.ATTRIBUTE, connection);
         SslHandler tls = connection.channel.pipeline().get(SslHandler.class);
         if (tls != null) {
             result.set(Grpc.TRANSPORT_ATTR_SSL_SESSION, tls.engine().getSession());

@@ -1,7 +1,6 @@
 package io.viewstamp.etcd.server;
 
 import io.grpc.Attributes;
-import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
@@ -9,14 +8,15 @@ import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.netty.util.NetUtil;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.budget.BufferBudget.Priority;
 import io.viewstamp.etcd.call.Authorizer;
 import io.viewstamp.etcd.call.Authorizer.Access;
+import io.viewstamp.etcd.call.CallAudit;
 import io.viewstamp.etcd.call.CallHandler;
 import io.viewstamp.etcd.call.CallListener;
-import io.viewstamp.etcd.call.ChunkMarshaller;
 import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.EtcdCall;
@@ -36,15 +36,18 @@ import io.viewstamp.etcd.queue.QueueCalls;
 import io.viewstamp.etcd.queue.QueueHandler;
 import io.viewstamp.etcd.release.ReleaseCall;
 import io.viewstamp.etcd.watch.WatchHandler;
+import io.viewstamp.security.AuditLog;
+import io.viewstamp.security.AuditRecord;
+import io.viewstamp.security.Principal;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The table of methods, and the path of every call: namespace selection, authorization, then its handler. */
-final class CallRouter extends HandlerRegistry {
+final class CallRouter {
     private interface HandlerFactory<Q, R> {
         CallHandler<Q, R> createHandler(EtcdCall<R> call, Keyspace keyspace, Metadata headers);
     }
@@ -54,10 +57,12 @@ final class CallRouter extends HandlerRegistry {
 
     private final NamespaceSelector selector;
     private final Authorizer authorizer;
+    private final AuditLog auditLog;
 
     private final Map<String, ServerMethodDefinition<EncodedRequest, ?>> methods = new HashMap<>();
 
-    CallRouter(NamespaceSelector selector, boolean secured) {
+    CallRouter(NamespaceSelector selector, boolean secured, AuditLog auditLog) {
+        this.auditLog = auditLog;
         this.selector = selector;
         this.authorizer = secured ? new CredentialAuthorizer() : Authorizer.ALLOW_ALL;
 
@@ -67,7 +72,7 @@ final class CallRouter extends HandlerRegistry {
         addNodeMethod(EtcdMethods.HEALTH_CHECK, (_, request) -> ClusterCalls.checkHealth(request));
 
         addMethod(
-                ChunkMarshaller.allowChunks(EtcdMethods.RANGE),
+                EtcdMethods.RANGE,
                 Priority.SHORT_CALL,
                 _ -> Access.READ,
                 (call, keyspace, _) -> new UnaryHandler<>(
@@ -87,12 +92,20 @@ final class CallRouter extends HandlerRegistry {
                 EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, ReleaseCall::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
         addMethod(
-                ChunkMarshaller.allowChunks(EtcdMethods.WATCH),
+                EtcdMethods.WATCH,
                 Priority.LONG_CALL,
                 _ -> Access.READ,
                 (call, keyspace, _) -> new WatchHandler(call, keyspace));
 
-        addUnary(EtcdMethods.LEASE_GRANT, _ -> Access.WRITE, LeaseCalls::grantLease);
+        addMethod(
+                EtcdMethods.LEASE_GRANT,
+                Priority.SHORT_CALL,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        _ -> Access.WRITE,
+                        (view, request) -> LeaseCalls.grantLease(view, request, call.getConnection().clientId)));
         addRelease(EtcdMethods.LEASE_REVOKE, ReleaseCall::revokeLease);
         addUnary(EtcdMethods.LEASE_TIME_TO_LIVE, _ -> Access.READ, LeaseCalls::describeLease);
         addUnary(EtcdMethods.LEASE_LEASES, _ -> Access.READ, (keyspace, _) -> LeaseCalls.listLeases(keyspace));
@@ -133,11 +146,6 @@ final class CallRouter extends HandlerRegistry {
                         keyspace,
                         _ -> Access.READ,
                         (view, _) -> ClusterCalls.listMembers(view, call, headers, selector)));
-    }
-
-    @Override
-    public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
-        return getMethod(methodName);
     }
 
     /** Returns a method that explains its refusal if {@code methodName} is not supported. */
@@ -227,14 +235,14 @@ final class CallRouter extends HandlerRegistry {
         try {
             namespace = selector.selectNamespace(call.getAuthority(), headers);
             // Every call needs this much, and a caller without it must not learn whether the namespace exists.
-            authorizer.checkAccess(call.getAttributes(), headers, namespace, Access.READ);
-            listener = CallListener.admitCall(
-                    method,
-                    call,
-                    headers,
-                    priority,
-                    request -> authorizer.checkAccess(
-                            call.getAttributes(), headers, namespace, classifier.apply(request)));
+            Principal principal = authorizer.checkAccess(call.getAttributes(), headers, namespace, Access.READ);
+            listener = CallListener.admitCall(method, call, headers, priority, (admitted, request) -> {
+                Access access = classifier.apply(request);
+                if (access == Access.WRITE) {
+                    auditRequest(admitted, principal, namespace, request);
+                }
+                authorizer.checkAccess(call.getAttributes(), headers, namespace, access);
+            });
         } catch (StatusRuntimeException | ViewstampException e) {
             return rejectCall(call, e);
         }
@@ -246,6 +254,21 @@ final class CallRouter extends HandlerRegistry {
                 },
                 listener::failCall);
         return listener;
+    }
+
+    private void auditRequest(EtcdCall<?> call, Principal principal, String namespace, Object request) {
+        MethodDescriptor<?, ?> method = call.getMethodDescriptor();
+        if (method.getType() != MethodType.UNARY || !(auditLog.includesWrites() || CallAudit.mayDeleteRange(request))) {
+            return;
+        }
+        AuditRecord.Action action = CallAudit.describeRequest(String.valueOf(method.getBareMethodName()), request);
+        ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
+        if (action != null && connection != null && (auditLog.includesWrites() || action.isSignificant())) {
+            InetSocketAddress address = (InetSocketAddress) connection.channel.remoteAddress();
+            AuditRecord.Caller caller = new AuditRecord.Caller(
+                    principal.name(), address == null ? "" : NetUtil.toSocketAddressString(address), "etcd");
+            call.setOutcomeConsumer(outcome -> auditLog.addRecord(new AuditRecord(caller, namespace, action, outcome)));
+        }
     }
 
     /** Adds a method that needs neither a namespace nor a credential. */
@@ -264,7 +287,7 @@ final class CallRouter extends HandlerRegistry {
             BiFunction<Attributes, Q, R> function) {
         try {
             CallListener<Q, R> listener =
-                    CallListener.admitCall(method, call, headers, selectNodeCallPriority(call), _ -> {});
+                    CallListener.admitCall(method, call, headers, selectNodeCallPriority(call), (_, _) -> {});
             listener.attachHandler(new CallHandler<>(listener.call) {
                 @Override
                 protected void onRequest(Q request) {

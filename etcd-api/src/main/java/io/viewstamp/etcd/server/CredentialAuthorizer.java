@@ -22,7 +22,7 @@ final class CredentialAuthorizer implements Authorizer {
     private static final String BEARER_PREFIX = "Bearer ";
 
     @Override
-    public void checkAccess(Attributes connection, Metadata headers, String namespace, Access access) {
+    public Principal checkAccess(Attributes connection, Metadata headers, String namespace, Access access) {
         String token = readToken(headers);
         // etcd's clients authenticate again after exactly these two errors.
         Principal principal = authenticateCaller(
@@ -30,6 +30,7 @@ final class CredentialAuthorizer implements Authorizer {
         if (!principal.hasRight(namespace, access == Access.READ ? Right.READ : Right.WRITE)) {
             throw EtcdErrors.PERMISSION_DENIED.asRuntimeException();
         }
+        return principal;
     }
 
     /** As in etcd, the header {@code token} takes precedence, and the prefix of {@code authorization} is optional. */

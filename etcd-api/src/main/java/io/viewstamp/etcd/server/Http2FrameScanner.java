@@ -15,7 +15,7 @@ import java.util.function.LongPredicate;
  * Reads the frame headers before Netty's HTTP/2 decoder does, and reserves the memory of an incomplete header block.
  *
  * <p>It also makes HTTP/2 ignore a RST_STREAM for a stream that the client has not opened. gRPC's C core sends one for a call that
- * expires before its headers are written. etcd ignores it, whereas Netty would close the connection with all its calls.
+ * expires before its headers are written. etcd ignores it, whereas HTTP/2 would close the connection with all its calls.
  */
 final class Http2FrameScanner extends ByteToMessageDecoder {
     /** HTTP/2 requires a receiver to ignore a frame of an unknown type. */

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Tells HTTP/2 from HTTP/1 by the first bytes of a connection, after TLS, and then removes itself. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing has no result.
 final class ProtocolDetector extends ByteToMessageDecoder {
-    /** The same as gRPC's timeout for a handshake. */
     private static final long TIMEOUT_SECONDS = 120;
 
     private final Runnable addHttp2Handlers;

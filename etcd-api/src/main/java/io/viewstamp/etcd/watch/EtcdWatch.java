@@ -78,6 +78,7 @@ final class EtcdWatch {
         this.stream = stream;
         this.id = id;
         this.request = request;
+        stream.getConnection().watchBytes += estimateSizeBytes(request);
     }
 
     static long estimateSizeBytes(Etcd.WatchCreateRequest request) {
@@ -124,6 +125,7 @@ final class EtcdWatch {
                 .setRangeEnd(request.getRangeEnd())
                 .setStartRevision(getResumeRevision())
                 .setAcceptFragments(true)
+                .setGatewayClientId(stream.getConnection().clientId)
                 .setWithPrevious(request.getPrevKv())
                 .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
                 .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));
@@ -194,6 +196,7 @@ final class EtcdWatch {
     }
 
     void close() {
+        stream.getConnection().watchBytes -= isClosed ? 0 : estimateSizeBytes(request);
         isClosed = true;
         reservation.close();
         closeNativeWatch();

@@ -9,6 +9,7 @@ import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.budget.BufferBudget;
 import io.viewstamp.etcd.budget.BufferBudget.Reservation;
 import io.viewstamp.etcd.call.CallHandler;
+import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
@@ -101,6 +102,10 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
         watches.clear();
     }
 
+    ClientConnection getConnection() {
+        return call.getConnection();
+    }
+
     long getBarrierRevision() {
         return barrierRevision;
     }
@@ -169,7 +174,8 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
             refuseWatch(watch, "the stream has its limit of " + MAX_WATCH_COUNT + " watches");
             return;
         }
-        if (!reservation.tryResize(EtcdWatch.estimateSizeBytes(request))) {
+        if (!call.getBudget().leavesRoomForOthers(getConnection().watchBytes)
+                || !reservation.tryResize(EtcdWatch.estimateSizeBytes(request))) {
             refuseWatch(watch, reservation.describeRefusal());
             return;
         }
@@ -202,7 +208,9 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
     }
 
     private static boolean isShortage(Failure failure) {
-        return failure.getCode() == FailureCode.LIMIT_EXCEEDED || failure.getReason() == FailureReason.BUDGET_EXHAUSTED;
+        return failure.getCode() == FailureCode.LIMIT_EXCEEDED
+                || failure.getReason() == FailureReason.BUDGET_EXHAUSTED
+                || failure.getReason() == FailureReason.CLIENT_LIMITED;
     }
 
     /**
@@ -210,6 +218,7 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
      * npm's etcd3 creates no further watch after it, but all clients report a compaction.
      */
     private void refuseWatch(EtcdWatch watch, String reason) {
+        watch.close();
         endNewWatch(watch, 0, reason);
     }
 

@@ -65,14 +65,18 @@ class KeyspaceTest {
         int smallIndex = findCommonPipeline(
                 Command.newBuilder().setPut(createPut(100, 0)),
                 createTxn(TxnOperation.newBuilder().setPut(createPut(500, 0)), get));
+        int ephemeralIndex = findCommonPipeline(
+                Command.newBuilder().setPut(createPut(0, 7)),
+                createTxn(TxnOperation.newBuilder().setPut(createPut(0, 7)), get));
+        Command.Builder acquisition = createTxn(
+                TxnOperation.newBuilder().setPut(createPut(0, 7)),
+                get,
+                TxnOperation.newBuilder().setRange(QueueCalls.selectFirstCandidate(copyFromUtf8("lock"))));
+        acquisition.getTxnBuilder().addComparesBuilder().setKey(KEY).setModRevision(0);
         int leaseIndex = findCommonPipeline(
                 Command.newBuilder().setOpenSession(OpenSessionRequest.getDefaultInstance()),
                 Command.newBuilder().setRevokeSession(SessionRef.getDefaultInstance()),
-                Command.newBuilder().setPut(createPut(0, 7)),
-                createTxn(
-                        TxnOperation.newBuilder().setPut(createPut(0, 7)),
-                        get,
-                        TxnOperation.newBuilder().setRange(QueueCalls.selectFirstCandidate(copyFromUtf8("lock")))));
+                acquisition);
         int deletionIndex = findCommonPipeline(
                 Command.newBuilder().setDeleteRange(deletion),
                 createTxn(delete, QueueCalls.selectKey(KEY)),
@@ -81,7 +85,7 @@ class KeyspaceTest {
                 Command.newBuilder().setDeleteRange(deletion.toBuilder().setReturnPrevious(true)),
                 createTxn(delete, get));
 
-        assertThat(List.of(largeIndex, smallIndex, leaseIndex, deletionIndex, readingDeletionIndex))
+        assertThat(List.of(largeIndex, smallIndex, ephemeralIndex, leaseIndex, deletionIndex, readingDeletionIndex))
                 .doesNotHaveDuplicates();
     }
 

@@ -3,11 +3,13 @@ package io.viewstamp.etcd.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.RawNamespace;
@@ -16,6 +18,7 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.budget.BufferBudget;
+import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.call.LoopConnections;
@@ -128,8 +131,11 @@ class EtcdWatchTest {
                 ClusterStatus.getDefaultInstance(),
                 "n1");
         LoopConnections connections = new LoopConnections(loop, null, bufferBudget, 1);
-        EtcdCall<Etcd.WatchResponse> call =
-                new EtcdCall<>(new RecordingCall(), new Metadata(), connections, BufferBudget.Priority.LONG_CALL);
+        EtcdCall<Etcd.WatchResponse> call = new EtcdCall<>(
+                new RecordingCall(new ClientConnection(new EmbeddedChannel(), connections, null)),
+                new Metadata(),
+                connections,
+                BufferBudget.Priority.LONG_CALL);
         WatchHandler handler = new WatchHandler(call, keyspace);
         handler.onStart();
         calls.add(call);
@@ -200,6 +206,19 @@ class EtcdWatchTest {
     }
 
     private final class RecordingCall extends ServerCall<EncodedRequest, Etcd.WatchResponse> {
+        private final ClientConnection connection;
+
+        RecordingCall(ClientConnection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public Attributes getAttributes() {
+            return Attributes.newBuilder()
+                    .set(ClientConnection.ATTRIBUTE, connection)
+                    .build();
+        }
+
         @Override
         public void request(int messageCount) {}
 

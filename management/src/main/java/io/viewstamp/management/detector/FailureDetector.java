@@ -10,10 +10,12 @@ import io.viewstamp.management.Watch;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.Heartbeat;
+import io.viewstamp.management.wire.LoopLoad;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,11 +37,18 @@ public final class FailureDetector {
     private static final long SYNC_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long NOTABLE_SYNC_NANOS = MILLISECONDS.toNanos(50);
+    private static final int NOTABLE_LOOP_DELAY_MILLIS = 20;
+
+    /** An overloaded node pauses for longer, and a view change would only move its load and add work. */
+    private static final long BACKLOG_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+    /** Covers the intervals between the link probes of such a node. */
+    private static final long BACKLOG_PERIOD_NANOS = SECONDS.toNanos(3);
 
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
     private static final int POLLS_PER_TICK = 8;
-    private static final int MIN_STALL_POLLS = 4;
-    private static final int STALL_TO_DELAY_RATIO = 3;
+    private static final int MIN_STALL_POLLS = 3;
+    private static final int STALL_TO_DELAY_RATIO = 2;
     private static final int SLOW_INTERVAL_TICKS = 10;
     private static final int URGENT_INTERVAL_TICKS = 3;
     private static final int PAUSE_GRACE_TICKS = 10;
@@ -74,11 +83,24 @@ public final class FailureDetector {
         /** The result of the peer's {@link #computeTypicalDelay}; negative if it reports none. */
         long reportedDelayNanos = -1;
 
+        /** Null for a node of 0.3.0. */
+        @Nullable
+        LoopLoad load;
+
+        long backlogEndNanos = host.getNanoTime();
         long nextSendTick;
         long sentCapacityVersion;
 
         Peer(String name) {
             this.name = name;
+        }
+
+        boolean hasCurrentHeartbeat(long nowNanos) {
+            return promisedNanos > 0 && nowNanos - deadlineNanos < 0;
+        }
+
+        boolean isStarved() {
+            return load != null && load.getStarved();
         }
     }
 
@@ -92,8 +114,9 @@ public final class FailureDetector {
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final DelayPeaks ownDelay = new DelayPeaks();
     private final SyncHistory ownSyncs = new SyncHistory();
+    private final LoadMonitor loadMonitor;
     private final String ownName;
-    private Set<String> slowDiskNodes = Set.of();
+    private Set<String> slowNodes = Set.of();
     private long typicalDelayNanos;
     private long tickCount;
     private long nextTickNanos;
@@ -110,6 +133,7 @@ public final class FailureDetector {
             Consumer<String> onVerdictChanged) {
         this.host = host;
         ownName = settings.name();
+        loadMonitor = new LoadMonitor(host);
         this.messenger = messenger;
         this.conditions = conditions;
         this.onVerdictChanged = onVerdictChanged;
@@ -122,6 +146,7 @@ public final class FailureDetector {
         nextTickNanos = host.getNanoTime();
         nextPollNanos = nextTickNanos;
         pauseEndNanos = nextTickNanos;
+        loadMonitor.start(nextTickNanos);
         runTimer(nextTickNanos);
     }
 
@@ -135,19 +160,43 @@ public final class FailureDetector {
         return peer != null && peer.failed;
     }
 
-    /** Returns true if the heartbeats of {@code node} arrive in time, and report a stalled disk or event loop. */
+    /** Returns true if the heartbeats of {@code node} arrive in time, and report a stalled disk, or a stalled or starved event loop. */
     public boolean isReportingStall(String node) {
         Peer peer = peers.get(node);
-        return peer != null && peer.stalled && peer.promisedNanos > 0 && host.getNanoTime() - peer.deadlineNanos < 0;
+        return peer != null && (peer.stalled || peer.isStarved()) && peer.hasCurrentHeartbeat(host.getNanoTime());
     }
 
-    public boolean hasSlowDisk(String node) {
-        return slowDiskNodes.contains(node);
+    /** As {@link #isReportingStall}, for a starved loop alone. */
+    public boolean isReportingStarvation(String node) {
+        Peer peer = peers.get(node);
+        return peer != null && !peer.stalled && isReportingStall(node);
+    }
+
+    public LoopLoad getOwnLoad() {
+        return loadMonitor.getLoad();
+    }
+
+    /** Lengthens the timeouts of {@code node} for a few seconds. A refused connection still fails it at once. */
+    public void tolerateBacklog(String node) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
+            peer.backlogEndNanos = host.getNanoTime() + BACKLOG_PERIOD_NANOS;
+        }
+    }
+
+    private static long getMinTimeoutNanos(Peer peer, long nowNanos) {
+        return nowNanos - peer.backlogEndNanos < 0 ? BACKLOG_TIMEOUT_NANOS : 0;
+    }
+
+    /** Returns true for a running node with a slow disk or a starved loop, which a group without a fast quorum still uses. */
+    public boolean isSlowNode(String node) {
+        return slowNodes.contains(node);
     }
 
     /** Returns true if this node's own heartbeats make its peers consider it failed. */
     public boolean isOwnNodeStalled() {
-        return isStall(host.getSyncStallNanos(), host.getLoopStallNanos());
+        return isStall(host.getSyncStallNanos(), host.getLoopStallNanos())
+                || getOwnLoad().getStarved();
     }
 
     /**
@@ -211,6 +260,8 @@ public final class FailureDetector {
         peer.deadlineNanos = nowNanos + computeTimeout(peer, peer.promisedNanos, nowNanos);
         boolean stalled = isStall(toNanos(heartbeat.getSyncStallMillis()), toNanos(heartbeat.getLoopStallMillis()));
         peer.stalled = stalled;
+        boolean wasStarved = peer.isStarved();
+        peer.load = heartbeat.hasLoopLoad() ? heartbeat.getLoopLoad() : null;
         peer.loopStalled = isStall(0, toNanos(heartbeat.getLoopStallMillis()));
         peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), heartbeat.getSyncCount(), nowNanos);
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
@@ -218,8 +269,14 @@ public final class FailureDetector {
         boolean unheard = heartbeat.getReceiverOverdue()
                 && nowNanos - pauseEndNanos > PAUSE_GRACE_TICKS * tickNanos
                 && nowNanos - nextTickNanos < 2 * tickNanos;
+        if (peer.isStarved() && !wasStarved) {
+            // A group without a fast quorum must not see the failure first.
+            updateSlowNodes(nowNanos);
+        }
         if (stalled) {
             setFailed(peer, true, syncStalled ? "its disk is stalled" : "its event loop is stalled");
+        } else if (peer.isStarved()) {
+            setFailed(peer, true, "an event loop is starved of CPU time");
         } else {
             setFailed(peer, unheard, "it receives no heartbeats from this node");
         }
@@ -255,12 +312,15 @@ public final class FailureDetector {
     private void runTimer(long dueNanos) {
         long nowNanos = host.getNanoTime();
         compensateOwnDelay(nowNanos - dueNanos, nowNanos);
+        if (loadMonitor.takeSampleIfDue(nowNanos, () -> listPeerLoads(nowNanos))) {
+            peers.values().forEach(this::sendHeartbeat);
+        }
         if (nowNanos - nextTickNanos >= 0) {
             tickCount++;
             typicalDelayNanos = computeTypicalDelay(null, nowNanos);
             nextTickNanos = nowNanos + tickNanos;
             peers.values().removeIf(peer -> !peer.watched && getRequestedNanos(peer, nowNanos) == 0);
-            updateSlowDiskNodes(nowNanos);
+            updateSlowNodes(nowNanos);
             for (Peer peer : peers.values()) {
                 if (tickCount >= peer.nextSendTick || peer.sentCapacityVersion != host.getCapacityReportVersion()) {
                     sendHeartbeat(peer);
@@ -284,21 +344,29 @@ public final class FailureDetector {
         host.schedule(Math.max(0, scheduledNanos - host.getNanoTime()), () -> runTimer(scheduledNanos));
     }
 
-    private void updateSlowDiskNodes(long nowNanos) {
+    private List<LoopLoad> listPeerLoads(long nowNanos) {
+        return peers.values().stream()
+                .filter(peer -> peer.hasCurrentHeartbeat(nowNanos))
+                .map(peer -> peer.load)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void updateSlowNodes(long nowNanos) {
         Set<String> nodes = new HashSet<>();
         ownSyncs.addSample(host.getSyncStallNanos(), host.getSyncCount(), nowNanos);
-        if (ownSyncs.isSlow(nowNanos)) {
+        if (ownSyncs.isSlow(nowNanos) || getOwnLoad().getStarved()) {
             nodes.add(ownName);
         }
         for (Peer peer : peers.values()) {
-            boolean running = peer.promisedNanos > 0 && nowNanos - peer.deadlineNanos < 0 && !peer.loopStalled;
-            if (running && peer.syncs.isSlow(nowNanos)) {
+            boolean running = peer.hasCurrentHeartbeat(nowNanos) && !peer.loopStalled;
+            if (running && (peer.syncs.isSlow(nowNanos) || peer.isStarved())) {
                 nodes.add(peer.name);
             }
         }
-        if (!nodes.equals(slowDiskNodes)) {
-            slowDiskNodes = Set.copyOf(nodes);
-            host.onSlowDiskNodesChanged(slowDiskNodes);
+        if (!nodes.equals(slowNodes)) {
+            slowNodes = Set.copyOf(nodes);
+            host.onSlowNodesChanged(slowNodes);
         }
     }
 
@@ -346,7 +414,9 @@ public final class FailureDetector {
                 .toArray();
         long limitNanos = reportsNanos.length == 0 ? Long.MAX_VALUE : reportsNanos[3 * reportsNanos.length / 4];
 
-        return STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos);
+        return Math.max(
+                getMinTimeoutNanos(suspect, nowNanos),
+                STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos));
     }
 
     /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */
@@ -383,7 +453,7 @@ public final class FailureDetector {
         }
         long peakNanos = Math.max(peer.delay.getLongTermNanos(nowNanos), ownDelay.getLongTermNanos(nowNanos));
         long baseNanos = Math.min(TICKS_PER_FAILURE_TIMEOUT * intervalNanos, intervalNanos + slowTimeoutNanos / 2);
-        return Math.max(baseNanos, intervalNanos + peakNanos * 3 / 2);
+        return Math.max(Math.max(baseNanos, getMinTimeoutNanos(peer, nowNanos)), intervalNanos + peakNanos * 3 / 2);
     }
 
     private long getRequestedNanos(Peer peer, long nowNanos) {
@@ -400,8 +470,11 @@ public final class FailureDetector {
         if (requestedNanos > 0) {
             intervalTicks = Math.clamp(requestedNanos / tickNanos, 1, SLOW_INTERVAL_TICKS);
         }
-        // Heartbeats come more often than promised while the peer's return or a slow disk has to be noticed soon.
-        boolean urgent = peer.failed || host.getLastSyncNanos() > NOTABLE_SYNC_NANOS;
+        // Heartbeats come more often than promised while the peer's return, a slow disk or a late loop has to be
+        // noticed soon.
+        boolean urgent = peer.failed
+                || host.getLastSyncNanos() > NOTABLE_SYNC_NANOS
+                || getOwnLoad().getDelayMillis() > NOTABLE_LOOP_DELAY_MILLIS;
         peer.nextSendTick = tickCount + (urgent ? Math.min(intervalTicks, URGENT_INTERVAL_TICKS) : intervalTicks);
         long ownRequestTicks = peer.urgency == Watch.SLOW ? SLOW_INTERVAL_TICKS : 1;
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
@@ -415,6 +488,7 @@ public final class FailureDetector {
                 .setSyncCount(host.getSyncCount())
                 .setLastSyncMillis(toMillis(host.getLastSyncNanos()))
                 .setCapacityReport(host.getCapacityReport())
+                .setLoopLoad(getOwnLoad())
                 .setCondition(conditions.getOwnCondition())
                 .setLoopStallMillis(toMillis(host.getLoopStallNanos()));
         peer.sentCapacityVersion = host.getCapacityReportVersion();

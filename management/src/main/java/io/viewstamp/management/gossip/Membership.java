@@ -62,6 +62,7 @@ public final class Membership {
                 .setName(settings.name())
                 .setAddress(settings.address())
                 .setZone(settings.zone())
+                .addAllLabels(settings.labels())
                 .addAllServiceAddresses(settings.serviceAddresses())
                 .setProcessId(host.getRandom().nextLong() | 1)
                 .setIncarnation(host.getWallClockMicros())

@@ -7,7 +7,6 @@ import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
-import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.detector.FailureDetector;
 import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.GroupDirectory;
@@ -18,22 +17,34 @@ import io.viewstamp.management.wire.Complaint;
 import io.viewstamp.management.wire.Complaint.Stage;
 import io.viewstamp.management.wire.Heartbeat;
 import io.viewstamp.management.wire.MemberEntry;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Publishes this node's complaints, and keeps the verdicts that follow from those of all nodes. Its work grows with the number of
- * nodes, and not with that of groups. While the nodes that look sick or have failed are no minority, there is no verdict.
+ * nodes, and not with that of groups. While the nodes that look sick or have failed are no minority, or while many
+ * have been sick in turn, there is no verdict.
  */
 public final class HealthModel {
     private static final Logger LOG = LoggerFactory.getLogger(HealthModel.class);
     private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
     private static final int MIN_PUBLICATION_INTERVAL_TICKS = 5;
+
+    /** Verdicts follow a complaint or a failure at once, and a change of the groups or of an intent within this many ticks. */
+    private static final int MAX_DERIVATION_INTERVAL_TICKS = 20;
+
+    /**
+     * If more nodes than this, and than the cluster's size divided by the divisor, are on probation, the slowness moves from node
+     * to node. Its cause is then the load or the environment, and each verdict would only put more primaries on fewer nodes.
+     */
+    private static final int MIN_RECOVERED_LIMIT = 2;
+
+    private static final int RECOVERED_LIMIT_DIVISOR = 10;
 
     private final String ownName;
     private final ManagerHost host;
@@ -50,7 +61,11 @@ public final class HealthModel {
     private Verdicts present = Verdicts.NONE;
     private Verdicts lasting = Verdicts.NONE;
     private ClusterHealth health = ClusterHealth.HEALTHY;
+    private Map<String, List<Complaint>> complaintsByObserver = Map.of();
+    private Set<String> failedNodes = Set.of();
+    private boolean isMajorityFaulty;
     private boolean overloaded;
+    private long ticksSinceDerivation;
     private long lastTickNanos;
     private long ticksSincePublication;
 
@@ -83,8 +98,8 @@ public final class HealthModel {
         observer.onHeartbeat(sender, heartbeat);
     }
 
-    public void onProbeResponse(String node, ProbeResponse response) {
-        observer.onProbeResponse(node, response);
+    public void onProbeResponse(String node, long sentNanos) {
+        observer.onProbeResponse(node, sentNanos);
     }
 
     /** Returns the nodes that must stay watched even if they share no group with this one, so that their fault stays known. */
@@ -148,27 +163,23 @@ public final class HealthModel {
             ticksSincePublication = 0;
         }
         updateVerdicts();
-        host.schedule(TICK_NANOS, this::runTick);
+        // At a fixed interval, all probes could meet the running phase of a node that a CPU quota throttles.
+        host.schedule(host.getRandom().nextLong(TICK_NANOS / 2, 3 * TICK_NANOS / 2), this::runTick);
     }
 
     private void updateVerdicts() {
         List<Object> previous = List.of(recent, present, lasting, overloaded);
-        recent = present = lasting = Verdicts.NONE;
-        overloaded = observer.isMedianPeerOverloaded();
-        if (membership.getEntries().stream().anyMatch(entry -> entry.getHealth().getComplaintsCount() > 0)) {
-            Evidence evidence = collectEvidence();
-            Set<String> accusedNodes = evidence.findAccusedNodes();
-            Verdicts candidates = evidence.deriveVerdicts(Stage.ACTIVE, accusedNodes);
-            Set<String> suspectedNodes = new TreeSet<>(accusedNodes);
-            suspectedNodes.addAll(candidates.nodes().keySet());
-            if (isMinority(suspectedNodes)) {
-                recent = evidence.deriveVerdicts(Stage.PROBATION, accusedNodes);
-                present = candidates;
-                lasting = evidence.deriveVerdicts(Stage.LASTING, accusedNodes);
-            } else {
-                overloaded = true;
-            }
+        Map<String, List<Complaint>> complaints = collectComplaints();
+        Set<String> failures = Set.copyOf(membership.getFailedNodes());
+        if (++ticksSinceDerivation >= MAX_DERIVATION_INTERVAL_TICKS
+                || !complaints.equals(complaintsByObserver)
+                || !failures.equals(failedNodes)) {
+            ticksSinceDerivation = 0;
+            complaintsByObserver = complaints;
+            failedNodes = failures;
+            deriveVerdicts();
         }
+        overloaded = isMajorityFaulty || observer.isMedianPeerOverloaded();
         Set<String> impairedNodes = new TreeSet<>(conditions.listLoadingNodes());
         impairedNodes.addAll(recent.nodes().keySet());
         ClusterHealth next = new ClusterHealth(present.nodes(), present.links(), impairedNodes);
@@ -183,16 +194,40 @@ public final class HealthModel {
         }
     }
 
-    private Evidence collectEvidence() {
-        Map<String, List<Complaint>> complaintsByObserver = new TreeMap<>();
+    private Map<String, List<Complaint>> collectComplaints() {
+        Map<String, List<Complaint>> complaints = new LinkedHashMap<>();
         for (MemberEntry entry : membership.getEntries()) {
             if (entry.hasHealth() && membership.getState(entry.getName()) != State.DEAD) {
-                complaintsByObserver.put(entry.getName(), entry.getHealth().getComplaintsList());
+                complaints.put(entry.getName(), entry.getHealth().getComplaintsList());
             }
         }
-        return new Evidence(
+        return complaints;
+    }
+
+    private void deriveVerdicts() {
+        recent = present = lasting = Verdicts.NONE;
+        isMajorityFaulty = false;
+        if (complaintsByObserver.values().stream().allMatch(List::isEmpty)) {
+            return;
+        }
+        Evidence evidence = new Evidence(
                 complaintsByObserver,
                 (node, peer) -> directory.getLoads().getLoad(node).hasPeer(peer));
+        Set<String> accusedNodes = evidence.findAccusedNodes();
+        Verdicts candidates = evidence.deriveVerdicts(Stage.ACTIVE, accusedNodes);
+        Set<String> suspectedNodes = new TreeSet<>(accusedNodes);
+        suspectedNodes.addAll(candidates.nodes().keySet());
+        isMajorityFaulty = !isMinority(suspectedNodes);
+        if (isMajorityFaulty) {
+            return;
+        }
+        Verdicts withProbation = evidence.deriveVerdicts(Stage.PROBATION, accusedNodes);
+        int recoveredCount = withProbation.nodes().size() - candidates.nodes().size();
+        if (recoveredCount <= Math.max(MIN_RECOVERED_LIMIT, complaintsByObserver.size() / RECOVERED_LIMIT_DIVISOR)) {
+            recent = withProbation;
+            present = candidates;
+            lasting = evidence.deriveVerdicts(Stage.LASTING, accusedNodes);
+        }
     }
 
     /** Returns true if {@code suspectedNodes} and the failed nodes are fewer than half of the cluster. */

@@ -2,7 +2,6 @@ package io.viewstamp.management.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.viewstamp.management.ProbeResponse;
 import java.util.ArrayDeque;
 
 /**
@@ -16,7 +15,6 @@ final class LinkProbes {
     private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
 
     private static final int MAX_PENDING_COUNT = 64;
-    private static final int RATE_SMOOTHING_DIVISOR = 16;
 
     /** The send times of the unanswered probes, the oldest first. */
     private final ArrayDeque<Long> pendingNanos = new ArrayDeque<>();
@@ -25,8 +23,6 @@ final class LinkProbes {
     private long nextSendNanos;
     private long lastHeartbeatNanos;
     private long maxDelayNanos = -1;
-    private ProbeResponse latestResponse = new ProbeResponse(0, false, 0);
-    private long sustainedRate;
     private int connectionIndex;
 
     LinkProbes(long nowNanos) {
@@ -60,32 +56,16 @@ final class LinkProbes {
         lastHeartbeatNanos = nowNanos;
     }
 
-    void onResponse(ProbeResponse response, long nowNanos) {
-        long sentNanos = response.sentNanos();
+    void onResponse(long sentNanos, long nowNanos) {
         if (pendingNanos.contains(sentNanos)) {
             pendingNanos.removeIf(timeNanos -> timeNanos - sentNanos <= 0);
             minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sentNanos);
             maxDelayNanos = Math.max(maxDelayNanos, nowNanos - sentNanos - minRoundTripNanos);
-            latestResponse = response;
         }
     }
 
     void discardPendingProbes() {
         pendingNanos.clear();
-    }
-
-    ProbeResponse getLatestResponse() {
-        return latestResponse;
-    }
-
-    /** The latest response was prompt, so the peer copes with its present load. */
-    void recordSustainedRate() {
-        sustainedRate += (latestResponse.eventsPerSecond() - sustainedRate) / RATE_SMOOTHING_DIVISOR;
-    }
-
-    /** Returns the moving average of the event rates at which the peer has responded promptly. */
-    long getSustainedRate() {
-        return sustainedRate;
     }
 
     /** Returns the longest delay since the previous call, or -1. The responses that follow one stall are one sample. */

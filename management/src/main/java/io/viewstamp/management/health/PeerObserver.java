@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.Member.State;
-import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.detector.FailureDetector;
 import io.viewstamp.management.gossip.Membership;
 import io.viewstamp.management.health.PeerRecord.ProcessDelays;
 import io.viewstamp.management.wire.Complaint;
 import io.viewstamp.management.wire.Heartbeat;
+import io.viewstamp.management.wire.LoopLoad;
 import io.viewstamp.management.wire.MemberEntry;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,19 @@ final class PeerObserver {
     /** A median delay above this means that this node or most of its peers are overloaded. */
     private static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+    /** A longer delay that is no sickness is a backlog, of an overloaded peer or of most nodes. */
+    private static final long BACKLOG_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+    /** Without a surge, one sample may be a pause, after which the longer timeouts of a backlog would let a real failure cost grants. */
+    private static final int MIN_BACKLOG_SAMPLE_COUNT = 2;
+
     /** In events per second. A smaller increase overloads no healthy node. */
     private static final long OVERLOAD_RATE_MARGIN = 2_000;
+
+    private static final int RATE_SMOOTHING_DIVISOR = 16;
+
+    /** A probe and its response wait for each loop several times. */
+    private static final int ROUND_TRIP_TO_LOOP_DELAY_RATIO = 4;
 
     private final ManagerHost host;
     private final Membership membership;
@@ -65,10 +76,10 @@ final class PeerObserver {
         return computeMedian(listDelays(null, delays -> delays.responses)) > OVERLOAD_DELAY_NANOS;
     }
 
-    void onProbeResponse(String node, ProbeResponse response) {
+    void onProbeResponse(String node, long sentNanos) {
         PeerRecord record = records.get(node);
         if (record != null) {
-            record.getDelays().probes.onResponse(response, host.getNanoTime());
+            record.getDelays().probes.onResponse(sentNanos, host.getNanoTime());
         }
     }
 
@@ -80,6 +91,7 @@ final class PeerObserver {
         long nowNanos = host.getNanoTime();
         ProcessDelays delays = record.getDelays();
         delays.probes.onHeartbeat(nowNanos);
+        delays.load = heartbeat.getLoopLoad();
         long syncNanos = delays.syncSamples.extractDurationNanos(heartbeat);
         if (syncNanos >= 0) {
             delays.syncs.addDelay(syncNanos);
@@ -112,7 +124,8 @@ final class PeerObserver {
             if (delayNanos != null) {
                 judgeResponseDelay(record, delayNanos, nowNanos);
             }
-            boolean failed = detector.isFailed(record.name);
+            // Starvation is no outage: the probes continue, and lead to a complaint with a probation.
+            boolean failed = detector.isFailed(record.name) && !detector.isReportingStarvation(record.name);
             State state = membership.getState(record.name);
             ProcessDelays delays = record.getDelays();
             // A score that no sample can lower any more must still expire.
@@ -121,7 +134,9 @@ final class PeerObserver {
                 delays.syncs.addSample(false, nowNanos);
             }
             record.advanceTime(elapsedNanos, failed, detector.isReportingStall(record.name), state, nowNanos);
-            if (!failed && delays.probes.tryStartProbe(delays.responses.hasRecentSlowSample(), nowNanos)) {
+            // The detector fails a starved node during each of its stalls, so only a longer outage ends the probes.
+            boolean urgent = delays.responses.hasRecentSlowSample() || delays.backlogSampleCount == 1;
+            if (!record.isInOutage() && delays.probes.tryStartProbe(urgent, nowNanos)) {
                 host.sendLinkProbe(record.name, delays.probes.getConnectionIndex(), nowNanos);
             }
         }
@@ -145,12 +160,17 @@ final class PeerObserver {
 
     private void judgeResponseDelay(PeerRecord record, long delayNanos, long nowNanos) {
         ProcessDelays delays = record.getDelays();
-        boolean late = delayNanos > PeerRecord.RESPONSE_MARGIN_NANOS
-                && delays.responses.exceedsReference(
-                        delayNanos, computeMedian(listDelays(record, other -> other.responses)));
-        boolean slow = late && !isOverloaded(record);
+        boolean slow = false;
+        boolean surging = false;
         if (delayNanos <= PeerRecord.RESPONSE_MARGIN_NANOS) {
-            delays.probes.recordSustainedRate();
+            delays.sustainedRate += (delays.load.getEventsPerSecond() - delays.sustainedRate) / RATE_SMOOTHING_DIVISOR;
+        } else {
+            surging = isLoadSurging(record);
+            slow = !surging && exceedsOtherPeers(record, delayNanos) && !isExplainedByBusyLoops(record, delayNanos);
+        }
+        delays.backlogSampleCount = !slow && delayNanos > BACKLOG_DELAY_NANOS ? delays.backlogSampleCount + 1 : 0;
+        if (delays.backlogSampleCount >= (surging ? 1 : MIN_BACKLOG_SAMPLE_COUNT)) {
+            detector.tolerateBacklog(record.name);
         }
         delays.responses.addSample(slow, nowNanos);
         if (!delays.responses.hasRecentSlowSample()) {
@@ -158,18 +178,31 @@ final class PeerObserver {
         }
     }
 
-    /**
-     * Returns true if its load explains the delay of a peer, and would slow any other node too: an event loop uses a whole
-     * core, or the load far exceeds both that of the other peers and what this peer has sustained.
-     */
-    private boolean isOverloaded(PeerRecord record) {
-        LinkProbes probes = record.getDelays().probes;
+    /** While the median peer has a backlog too, the one with the most load has the longest, and so would its successor. */
+    private boolean exceedsOtherPeers(PeerRecord record, long delayNanos) {
+        long referenceNanos = computeMedian(listDelays(record, other -> other.responses));
+        return referenceNanos <= BACKLOG_DELAY_NANOS
+                && record.getDelays().responses.exceedsReference(delayNanos, referenceNanos);
+    }
+
+    /** Returns true if the peer's event rate far exceeds both that of the other peers and what it has sustained. */
+    private boolean isLoadSurging(PeerRecord record) {
+        LoopLoad load = record.getDelays().load;
         long medianRate = computeMedian(records.values().stream()
                 .filter(other -> !other.equals(record))
-                .mapToLong(other -> other.getDelays().probes.getLatestResponse().eventsPerSecond()));
-        long referenceRate = Math.max(medianRate, probes.getSustainedRate());
-        return probes.getLatestResponse().saturated()
-                || probes.getLatestResponse().eventsPerSecond() > referenceRate * 3 / 2 + OVERLOAD_RATE_MARGIN;
+                .mapToLong(other -> other.getDelays().load.getEventsPerSecond()));
+        long referenceRate = Math.max(medianRate, record.getDelays().sustainedRate);
+        return !load.getStarved() && load.getEventsPerSecond() > referenceRate * 3 / 2 + OVERLOAD_RATE_MARGIN;
+    }
+
+    /** Returns true if loops at either end that have enough CPU time are late enough to explain {@code delayNanos}. */
+    private boolean isExplainedByBusyLoops(PeerRecord record, long delayNanos) {
+        long busyDelayNanos = getBusyDelayNanos(record.getDelays().load) + getBusyDelayNanos(detector.getOwnLoad());
+        return delayNanos <= ROUND_TRIP_TO_LOOP_DELAY_RATIO * busyDelayNanos;
+    }
+
+    private static long getBusyDelayNanos(LoopLoad load) {
+        return load.getBusy() ? MILLISECONDS.toNanos(load.getDelayMillis()) : 0;
     }
 
     private long computeSyncReference(PeerRecord excluded) {

@@ -9,6 +9,7 @@ import io.viewstamp.management.Member.State;
 import io.viewstamp.management.wire.Complaint;
 import io.viewstamp.management.wire.Complaint.Kind;
 import io.viewstamp.management.wire.Complaint.Stage;
+import io.viewstamp.management.wire.LoopLoad;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has observed of one peer, and the complaint that follows from it. */
@@ -39,6 +40,13 @@ final class PeerRecord {
         final DelayScore responses;
         final DelayScore syncs;
         final SyncSamples syncSamples = new SyncSamples();
+        LoopLoad load = LoopLoad.getDefaultInstance();
+
+        /** The moving average of the event rates at which the peer has responded promptly. */
+        long sustainedRate;
+
+        /** The latest consecutive response delays that a backlog may have caused. */
+        int backlogSampleCount;
 
         ProcessDelays(long processId, long nowNanos) {
             this.processId = processId;
@@ -72,6 +80,10 @@ final class PeerRecord {
 
     ProcessDelays getDelays() {
         return delays;
+    }
+
+    boolean isInOutage() {
+        return failures.isInOutage();
     }
 
     @Nullable

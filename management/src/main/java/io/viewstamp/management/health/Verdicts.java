@@ -52,6 +52,9 @@ record Verdicts(Map<String, String> nodes, Map<String, Map<String, String>> link
         }
 
         private boolean isAccused(String node, Set<String> complainants, Set<String> ignoredObservers) {
+            if (complainants.size() < MIN_COMPLAINT_COUNT) {
+                return false;
+            }
             int observerCount = 0;
             int complaintCount = 0;
             for (String observer : complaintsByObserver.keySet()) {

@@ -10,8 +10,8 @@ import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.PrimaryHint;
-import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.Watch;
 import io.viewstamp.management.detector.FailureDetector;
@@ -30,6 +30,7 @@ import io.viewstamp.management.placement.ClusterView;
 import io.viewstamp.management.placement.MemberSelector;
 import io.viewstamp.management.placement.MoveCoordinator;
 import io.viewstamp.management.placement.PermitIssuer;
+import io.viewstamp.management.placement.ReplicaRequirements;
 import io.viewstamp.management.transport.Codec;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.transport.RecordWriter;
@@ -181,8 +182,8 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public void onLinkProbeResponse(String node, ProbeResponse response) {
-        health.onProbeResponse(node, response);
+    public void onLinkProbeResponse(String node, long sentNanos) {
+        health.onProbeResponse(node, sentNanos);
     }
 
     @Override
@@ -262,7 +263,7 @@ public final class GossipManager implements Manager {
 
     @Override
     public boolean isResponding(String node) {
-        return isReachable(node) || detector.hasSlowDisk(node);
+        return isReachable(node) || detector.isSlowNode(node);
     }
 
     @Override
@@ -281,18 +282,23 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
-        return selector.chooseMembers(namespace, replicaCount, replicaBytes);
+    public List<String> chooseMembers(
+            String namespace, int replicaCount, long replicaBytes, PlacementConstraints constraints) {
+        return selector.chooseMembers(namespace, replicaCount, new ReplicaRequirements(replicaBytes, 0, constraints));
     }
 
     @Override
-    public List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel, long replicaBytes) {
+    public List<String> chooseResizedMembers(
+            long groupId, int replicaCount, int featureLevel, long replicaBytes, PlacementConstraints constraints) {
         GroupDescriptor group = directory.findDescriptor(groupId);
         if (group == null || group.deleted()) {
             return List.of();
         }
         return selector.resizeMembers(
-                group.members(), directory.getPrimaryHint(group).node(), replicaCount, replicaBytes, featureLevel);
+                group.members(),
+                directory.getPrimaryHint(group).node(),
+                replicaCount,
+                new ReplicaRequirements(replicaBytes, featureLevel, constraints));
     }
 
     @Override
@@ -605,6 +611,7 @@ public final class GossipManager implements Manager {
                 node,
                 entry.getAddress(),
                 entry.getZone(),
+                entry.getLabelsList(),
                 entry.getServiceAddressesList(),
                 entry.getProcessId(),
                 membership.getState(node),

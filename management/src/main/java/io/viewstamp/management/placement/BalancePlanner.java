@@ -48,8 +48,8 @@ final class BalancePlanner {
                 List<Candidate> ranked = selector.rankCandidates(
                         group.getMembers(),
                         group.getMembersExcept(source),
-                        2 * group.getCopyBytes(),
-                        group.getFeatureLevel());
+                        group.getRequirements().withFreeBytes(2 * group.getCopyBytes()));
+                ranked.removeIf(candidate -> !cluster.permitsSwap(group, source, candidate.node()));
                 ranked.removeIf(candidate -> !cluster.health().isTrusted(candidate.node(), group.getMembers()));
                 int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
                 ranked.removeIf(candidate -> !ReliefPlanner.staysBelowCapacity(cluster, candidate.node(), group));

@@ -3,6 +3,7 @@ package io.viewstamp.management.placement;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.detector.FailureDetector;
 import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.GroupDirectory;
@@ -93,6 +94,28 @@ public record ClusterView(
             overlap += !member.equals(node) && getZone(member).equals(zone) ? 1 : 0;
         }
         return overlap;
+    }
+
+    boolean hasLabels(String node, PlacementConstraints constraints) {
+        if (constraints.requiredLabels().isEmpty()) {
+            return true;
+        }
+        MemberEntry entry = membership.findEntry(node);
+        return entry != null && entry.getLabelsList().containsAll(constraints.requiredLabels());
+    }
+
+    /** Returns true if {@code node} may lead the group. Every node may if the group has no constraints. */
+    boolean isPreferredPrimary(String node, PlacementConstraints constraints) {
+        return constraints.permitsPrimaryZone(getZone(node)) && hasLabels(node, constraints);
+    }
+
+    /** Returns true if the constraints of {@code group} allow an optional move from {@code source} to a candidate. */
+    boolean permitsSwap(LedGroup group, String source, String destination) {
+        PlacementConstraints constraints = group.getConstraints();
+        return !constraints.chosenNodes().contains(source)
+                && (!isPreferredPrimary(source, constraints)
+                        || group.swapMember(source, destination).stream()
+                                .anyMatch(node -> isPreferredPrimary(node, constraints)));
     }
 
     private String getZone(String node) {

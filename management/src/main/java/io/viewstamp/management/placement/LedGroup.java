@@ -2,6 +2,7 @@ package io.viewstamp.management.placement;
 
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.LocalReplica;
+import io.viewstamp.management.PlacementConstraints;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,6 +22,14 @@ public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
 
     int getFeatureLevel() {
         return replica.featureLevel();
+    }
+
+    PlacementConstraints getConstraints() {
+        return replica.constraints();
+    }
+
+    ReplicaRequirements getRequirements() {
+        return new ReplicaRequirements(getCopyBytes(), getFeatureLevel(), getConstraints());
     }
 
     List<String> getBackups() {

@@ -1,5 +1,6 @@
 package io.viewstamp.management.placement;
 
+import io.viewstamp.management.PlacementConstraints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ public final class LedGroups {
     /** The groups that have target members, or a backup that is not caught up or is unloaded. */
     private final Set<Long> unsettledGroupIds = new HashSet<>();
 
+    private final Set<Long> constrainedGroupIds = new HashSet<>();
     private final Set<Long> busyGroupIds = new TreeSet<>();
 
     /** Adds or replaces a group. {@code isBusy} means that its request rate is above 0. */
@@ -35,6 +37,9 @@ public final class LedGroups {
                 || !group.replica().caughtUpBackups().containsAll(group.getBackups())) {
             unsettledGroupIds.add(groupId);
         }
+        if (!group.getConstraints().equals(PlacementConstraints.NONE)) {
+            constrainedGroupIds.add(groupId);
+        }
         if (isBusy) {
             busyGroupIds.add(groupId);
         }
@@ -50,6 +55,7 @@ public final class LedGroups {
                     member, (_, groupIds) -> groupIds.remove(groupId) && groupIds.isEmpty() ? null : groupIds);
         }
         unsettledGroupIds.remove(groupId);
+        constrainedGroupIds.remove(groupId);
         busyGroupIds.remove(groupId);
     }
 
@@ -58,9 +64,12 @@ public final class LedGroups {
         return Collections.unmodifiableNavigableMap(groupsById);
     }
 
-    /** Returns the groups with target members, with a backup that is not caught up, or with an affected member. */
-    List<LedGroup> listUnsettledGroups(Predicate<String> isAffectedMember) {
+    /** Returns the groups with target members, with a backup that is not caught up, with an affected member, or with violated constraints. */
+    List<LedGroup> listUnsettledGroups(Predicate<String> isAffectedMember, Predicate<LedGroup> violatesConstraints) {
         Set<Long> groupIds = new TreeSet<>(unsettledGroupIds);
+        listGroups(constrainedGroupIds).stream()
+                .filter(violatesConstraints)
+                .forEach(group -> groupIds.add(group.getGroupId()));
         groupIdsByMember.forEach((member, memberGroupIds) -> {
             if (isAffectedMember.test(member)) {
                 groupIds.addAll(memberGroupIds);

@@ -1,6 +1,7 @@
 package io.viewstamp.management.placement;
 
 import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.gossip.LoadTable;
 import io.viewstamp.management.wire.MemberEntry;
 import java.util.ArrayList;
@@ -51,10 +52,12 @@ public final class MemberSelector {
     }
 
     /** Chooses and reserves the members of a new group, the primary first. */
-    public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
+    public List<String> chooseMembers(String namespace, int replicaCount, ReplicaRequirements requirements) {
         releaseReservation(namespace);
-        List<String> members = new ArrayList<>(addMembers(List.of(), replicaCount, replicaBytes, 0));
-        members.sort(Comparator.comparingInt(this::countPrimaries));
+        List<String> members = new ArrayList<>(addMembers(List.of(), replicaCount, requirements));
+        members.sort(
+                Comparator.comparing((String node) -> !cluster.isPreferredPrimary(node, requirements.constraints()))
+                        .thenComparingInt(this::countPrimaries));
         if (members.size() == replicaCount && replicaCount > 0 && reservations.size() < MAX_RESERVATION_COUNT) {
             reservations.put(namespace, new Reservation(List.copyOf(members), host.getNanoTime() + RESERVATION_NANOS));
             reservedLoads.addGroup(members, members.getFirst(), 0, 0);
@@ -72,30 +75,35 @@ public final class MemberSelector {
 
     /** Adds or removes members other than {@code primary} until there are {@code replicaCount}, if possible. */
     public List<String> resizeMembers(
-            List<String> members, String primary, int replicaCount, long replicaBytes, int featureLevel) {
+            List<String> members, String primary, int replicaCount, ReplicaRequirements requirements) {
+        PlacementConstraints constraints = requirements.constraints();
         List<String> resized = new ArrayList<>(members);
         while (resized.size() > Math.max(1, replicaCount)) {
             resized.remove(resized.stream()
                     .filter(node -> !node.equals(primary))
                     .max(Comparator.comparing((String node) -> !cluster.acceptsReplicas(node))
+                            .thenComparing(node -> !cluster.hasLabels(node, constraints))
+                            .thenComparing(node -> !constraints.chosenNodes().contains(node))
                             .thenComparingInt(node -> cluster.countZoneOverlap(node, resized))
                             .thenComparingLong(cluster::getNodeWeight))
                     .orElseThrow());
         }
-        return addMembers(resized, replicaCount, replicaBytes, featureLevel);
+        return addMembers(resized, replicaCount, requirements);
     }
 
-    /** Returns the nodes outside {@code members} that could join {@code stayingMembers}, the best first. Sick ones are a last resort. */
+    /** Returns the nodes outside {@code members} that could join {@code stayingMembers}, the best first. Sick ones are a last resort. Otherwise only chosen nodes are returned if there are any, and else only those of the primary's zone if no staying member is in it. */
     List<Candidate> rankCandidates(
-            List<String> members, List<String> stayingMembers, long replicaBytes, int featureLevel) {
+            List<String> members, List<String> stayingMembers, ReplicaRequirements requirements) {
+        PlacementConstraints constraints = requirements.constraints();
         expireReservations();
         List<Candidate> candidates = new ArrayList<>();
         for (MemberEntry entry : cluster.membership().getEntries()) {
             String node = entry.getName();
             if (!members.contains(node)
                     && cluster.acceptsReplicas(node)
-                    && cluster.hasRoom(node, replicaBytes)
-                    && cluster.supportsLevel(node, featureLevel)) {
+                    && cluster.hasLabels(node, constraints)
+                    && cluster.hasRoom(node, requirements.freeBytes())
+                    && cluster.supportsLevel(node, requirements.featureLevel())) {
                 long loadLevel = Math.round((double) cluster.getNodeWeight(node) / ClusterView.REPLICA_WEIGHT)
                         + reservedLoads.getLoad(node).getReplicaCount();
                 candidates.add(new Candidate(
@@ -107,19 +115,26 @@ public final class MemberSelector {
                         host.getRandom().nextInt()));
             }
         }
-        Predicate<Candidate> healthy = candidate -> cluster.health().isHealthy(candidate.node(), stayingMembers);
-        if (candidates.stream().anyMatch(healthy)) {
-            candidates.removeIf(healthy.negate());
+        retainPreferred(candidates, node -> cluster.health().isHealthy(node, stayingMembers));
+        retainPreferred(candidates, constraints.chosenNodes()::contains);
+        if (stayingMembers.stream().noneMatch(node -> cluster.isPreferredPrimary(node, constraints))) {
+            retainPreferred(candidates, node -> cluster.isPreferredPrimary(node, constraints));
         }
         candidates.sort(stayingMembers.isEmpty() ? PRIMARY_ORDER : BACKUP_ORDER);
         return candidates;
     }
 
-    private List<String> addMembers(
-            List<String> initialMembers, int replicaCount, long replicaBytes, int featureLevel) {
+    /** Removes the other candidates, unless none is preferred. */
+    private static void retainPreferred(List<Candidate> candidates, Predicate<String> isPreferred) {
+        if (candidates.stream().anyMatch(candidate -> isPreferred.test(candidate.node()))) {
+            candidates.removeIf(candidate -> !isPreferred.test(candidate.node()));
+        }
+    }
+
+    private List<String> addMembers(List<String> initialMembers, int replicaCount, ReplicaRequirements requirements) {
         List<String> members = new ArrayList<>(initialMembers);
         while (members.size() < replicaCount) {
-            List<Candidate> candidates = rankCandidates(members, members, replicaBytes, featureLevel);
+            List<Candidate> candidates = rankCandidates(members, members, requirements);
             if (candidates.isEmpty()) {
                 break;
             }

@@ -87,6 +87,7 @@ public final class MoveCoordinator {
     private final Backoffs transferBackoffs;
 
     private final RepairPlanner repairPlanner;
+    private final ConstraintPlanner constraintPlanner;
     private final BalancePlanner balancePlanner;
     private final ReliefPlanner reliefPlanner;
     private final TransferPlanner transferPlanner;
@@ -111,6 +112,7 @@ public final class MoveCoordinator {
         replicaBackoffs = new Backoffs(host);
         transferBackoffs = new Backoffs(host);
         repairPlanner = new RepairPlanner(host, cluster, selector, replicaBackoffs, this::countPrimaries);
+        constraintPlanner = new ConstraintPlanner(cluster, selector, replicaBackoffs, transferBackoffs);
         balancePlanner = new BalancePlanner(cluster, selector, replicaBackoffs);
         reliefPlanner = new ReliefPlanner(cluster, selector, replicaBackoffs);
         transferPlanner = new TransferPlanner(host, cluster, transferBackoffs);
@@ -136,12 +138,16 @@ public final class MoveCoordinator {
     /** Continues, ends and starts moves. A group that is healthy and has no requests is visited only for balancing. */
     public void runMoves(LedGroups groups) {
         continueMoves(groups.getGroupsById());
-        List<LedGroup> unsettledGroups =
-                shuffleGroupsWithoutMove(groups.listUnsettledGroups(repairPlanner::mayRequireStep));
+        List<LedGroup> unsettledGroups = shuffleGroupsWithoutMove(
+                groups.listUnsettledGroups(repairPlanner::mayRequireStep, constraintPlanner::isViolated));
 
         for (LedGroup group : unsettledGroups.subList(0, Math.min(unsettledGroups.size(), MAX_PLANNED_GROUP_COUNT))) {
             if (countMoves(Action.RECONFIGURE, false) < MAX_REQUIRED_MOVE_COUNT) {
                 startMove(repairPlanner.planStep(group));
+            }
+            // The lower limit leaves capacity for repairs.
+            if (moves.size() < MAX_REQUIRED_MOVE_COUNT / 2 && !moves.containsKey(group.getGroupId())) {
+                startMove(constraintPlanner.planStep(group));
             }
         }
         if (host.getNanoTime() - nextBalanceSearchNanos >= 0 && isBalancingAllowed()) {
@@ -257,7 +263,8 @@ public final class MoveCoordinator {
                 && step.members().stream().anyMatch(cluster::needsReplacement)
                 && step.reason() != Reason.TARGET;
         // The replica would hold such a step until it times out, while a new plan can remove the failed member first.
-        boolean needsAllMembers = balancing || group.risksFaultTolerance(step.members());
+        boolean needsAllMembers =
+                balancing || step.reason() == Reason.CONSTRAINT || group.risksFaultTolerance(step.members());
         return blocksRepair
                 || !move.target.equals(repairPlanner.refreshTarget(group))
                 || (balancing && cluster.intents().isBalancerPaused())

@@ -53,21 +53,23 @@ final class ReliefPlanner {
     }
 
     private boolean isFull(String node) {
+        return isFull(cluster, node);
+    }
+
+    static boolean isFull(ClusterView cluster, String node) {
         return cluster.membership().getUsedFraction(node, 0) >= MIN_SOURCE_FRACTION;
     }
 
     private @Nullable Step planRemoval(LedGroup group, String source) {
         int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
-        List<Candidate> ranked = selector
-                .rankCandidates(
-                        group.getMembers(),
-                        group.getMembersExcept(source),
-                        group.getCopyBytes(),
-                        group.getFeatureLevel())
-                .stream()
-                .filter(candidate -> candidate.zoneOverlap() <= sourceOverlap
-                        && staysBelowCapacity(cluster, candidate.node(), group))
-                .toList();
+        List<Candidate> ranked =
+                selector
+                        .rankCandidates(group.getMembers(), group.getMembersExcept(source), group.getRequirements())
+                        .stream()
+                        .filter(candidate -> candidate.zoneOverlap() <= sourceOverlap
+                                && staysBelowCapacity(cluster, candidate.node(), group)
+                                && cluster.permitsSwap(group, source, candidate.node()))
+                        .toList();
         List<Candidate> available = backoffs.selectAvailable(ranked, 0);
         if (available.isEmpty()) {
             return null;

@@ -57,7 +57,9 @@ final class RepairPlanner {
         boolean reached = target.size() == group.getMembers().size() && target.containsAll(group.getMembers());
         boolean unreachable = target.stream()
                 .anyMatch(node -> cluster.needsReplacement(node)
-                        || (!(cluster.isActive(node) && cluster.supportsLevel(node, group.getFeatureLevel()))
+                        || (!(cluster.isActive(node)
+                                        && cluster.supportsLevel(node, group.getFeatureLevel())
+                                        && cluster.hasLabels(node, group.getConstraints()))
                                 && !group.getMembers().contains(node)));
         if (reached || unreachable) {
             cluster.intents().clearTarget(group.getGroupId());
@@ -144,6 +146,7 @@ final class RepairPlanner {
                         && !group.replica().unloadedBackups().contains(node))
                 .min(Comparator.comparing((String node) -> !cluster.isActive(node))
                         .thenComparing(node -> cluster.health().isImpaired(node))
+                        .thenComparing(node -> !cluster.isPreferredPrimary(node, group.getConstraints()))
                         .thenComparing(node -> busy && cluster.conditions().isWarmingUp(node))
                         .thenComparing(node -> busy && !node.equals(group.getSuccessor()))
                         .thenComparingInt(primaryCounts))
@@ -195,8 +198,7 @@ final class RepairPlanner {
         if (group.risksFaultTolerance(remaining)) {
             return null;
         }
-        List<Candidate> ranked =
-                selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes(), group.getFeatureLevel());
+        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), remaining, group.getRequirements());
         // A member that still runs is as good as a sick replacement, which would be replaced in turn.
         if (reason == Reason.REPAIR
                 && cluster.isActive(removed)

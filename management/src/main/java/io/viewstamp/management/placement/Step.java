@@ -20,6 +20,7 @@ record Step(GroupDescriptor group, Action action, Reason reason, List<String> me
         REPAIR,
         TARGET,
         DRAIN,
+        CONSTRAINT,
         BALANCE
     }
 

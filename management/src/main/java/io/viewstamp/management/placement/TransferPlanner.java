@@ -50,6 +50,7 @@ final class TransferPlanner {
         List<Transfer> transfers = groups.stream()
                 .flatMap(group -> group.getBackups().stream()
                         .filter(node -> backoffs.isAvailable(node)
+                                && cluster.isPreferredPrimary(node, group.getConstraints())
                                 && !cluster.health().isImpaired(node)
                                 && cluster.health().isTrusted(node, group.getMembers()))
                         .map(node -> new Transfer(
@@ -76,6 +77,7 @@ final class TransferPlanner {
         return cluster.directory().getRequestRate(group.getGroupId()) == 0
                         && getPrimaryCount(destination) + PermitIssuer.MIN_BULK_COUNT_GAP <= countLimit
                         && backoffs.isAvailable(destination)
+                        && cluster.isPreferredPrimary(destination, group.getConstraints())
                         && !cluster.health().isImpaired(destination)
                 ? createStep(new Transfer(group.descriptor(), 0, destination), countLimit)
                 : null;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.LocalReplica;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.ReplicaController.Changes;
 import io.viewstamp.management.gossip.GroupDirectory;
@@ -46,7 +47,8 @@ class ReplicaSupervisorTest {
                 0,
                 isLoading,
                 0,
-                1);
+                1,
+                PlacementConstraints.NONE);
     }
 
     @Test

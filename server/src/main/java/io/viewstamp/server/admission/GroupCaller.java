@@ -91,7 +91,10 @@ public final class GroupCaller implements Caller {
 
         if (!limit.hasCapacity(source.hasManyClients() ? 0 : openWeight, GroupService.hasPriority(request))
                 && !source.isNode()) {
-            source.send(Failures.createOverloaded(request.id(), limit.describeRefusal()));
+            source.send(Response.newBuilder()
+                    .setId(request.id())
+                    .setFailure(limit.createRefusal())
+                    .build());
             return null;
         }
         OpenRequest opened = new OpenRequest(request, this, weight, arrivalNanos);
@@ -111,6 +114,9 @@ public final class GroupCaller implements Caller {
         openRequests.remove(request.request.id());
         streamCount -= GroupService.opensStream(request.request) ? 1 : 0;
         addWeight(-request.weight);
+        if (request.queue != null) {
+            request.queue.onRequestFinished(request);
+        }
     }
 
     public List<OpenRequest> listOpenRequests() {
@@ -156,7 +162,7 @@ public final class GroupCaller implements Caller {
         }
         sendRouteIfChanged();
         if (first) {
-            addDelays(response, request);
+            addDelays(response, loop.getNanoTime() - request.arrivalNanos, request.queueDelayNanos);
         }
         if (GroupService.opensStream(request.request) && !GroupService.hasPriority(request.request)) {
             deliveryWindow.chargeResponse(
@@ -166,11 +172,11 @@ public final class GroupCaller implements Caller {
         source.send(response);
     }
 
-    private void addDelays(ClientResponse response, OpenRequest request) {
-        long delayNanos = loop.getNanoTime() - request.arrivalNanos;
+    /** Reports {@code delayNanos}, the time since the request's arrival, and its part {@code queueDelayNanos}. */
+    public static void addDelays(ClientResponse response, long delayNanos, long queueDelayNanos) {
         if (delayNanos >= MIN_REPORTED_DELAY_NANOS) {
             response.addDelays((int) TimeUnit.NANOSECONDS.toMillis(delayNanos), (int)
-                    TimeUnit.NANOSECONDS.toMillis(request.queueDelayNanos));
+                    TimeUnit.NANOSECONDS.toMillis(queueDelayNanos));
         }
     }
 

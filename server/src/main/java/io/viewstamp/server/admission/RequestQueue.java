@@ -3,9 +3,12 @@ package io.viewstamp.server.admission;
 import io.viewstamp.server.transport.Loop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Deficit round robin for one kind of request to one group. Every request takes several iterations of the loop, so their
@@ -23,18 +26,35 @@ public final class RequestQueue {
 
     private final Loop loop;
     private final Predicate<OpenRequest> dispatcher;
-    private final SequencedMap<GroupCaller, ArrayDeque<OpenRequest>> backlogs = new LinkedHashMap<>();
+    private final Supplier<String> blockingCause;
+    private final InFlightLimit inFlight;
+    private final SequencedMap<Object, ArrayDeque<OpenRequest>> backlogs = new LinkedHashMap<>();
     private long iterationNumber = -1;
     private int remainingWeight;
+
+    /** What the first backlog may still dispatch in its turn, which can span iterations. */
+    private int turnWeight = TURN_WEIGHT;
+
     private boolean drainScheduled;
 
     /** The dispatcher declined the last request, so the backlog waits for an event and not for the loop. */
     private boolean blocked;
 
-    /** @param dispatcher returns false if the request must wait for a later call of {@link #drain} */
-    public RequestQueue(Loop loop, Predicate<OpenRequest> dispatcher) {
+    /**
+     * @param dispatcher returns false if the request must wait for a later call of {@link #drain}
+     * @param blockingCause the error message for a request whose timeout passes during that wait
+     */
+    public RequestQueue(Loop loop, Predicate<OpenRequest> dispatcher, Supplier<String> blockingCause) {
+        this(loop, dispatcher, blockingCause, _ -> false);
+    }
+
+    /** Has an {@link InFlightLimit} while {@code isNodeShared} holds for the time. It needs a call of {@link #drain} per tick. */
+    public RequestQueue(
+            Loop loop, Predicate<OpenRequest> dispatcher, Supplier<String> blockingCause, LongPredicate isNodeShared) {
         this.loop = loop;
         this.dispatcher = dispatcher;
+        this.blockingCause = blockingCause;
+        this.inFlight = new InFlightLimit(isNodeShared);
     }
 
     public boolean isEmpty() {
@@ -44,40 +64,58 @@ public final class RequestQueue {
     public void add(OpenRequest request) {
         renewQuantum();
         long nowNanos = loop.getNanoTime();
-        boolean free = request.caller.countArrival(request.getQueueWeight(), iterationNumber) <= FREE_WEIGHT;
-        remainingWeight += free ? request.getQueueWeight() : 0;
-        ArrayDeque<OpenRequest> backlog = backlogs.isEmpty() ? null : backlogs.get(request.caller);
+        boolean free = request.countArrival(iterationNumber) <= FREE_WEIGHT;
+        remainingWeight += free ? request.queueWeight : 0;
+        ArrayDeque<OpenRequest> backlog = backlogs.isEmpty() ? null : backlogs.get(request.getBacklogKey());
         if (backlog == null
-                && (backlogs.isEmpty() ? free || remainingWeight > 0 : free && !blocked)
+                && (backlogs.isEmpty() ? free || hasCapacity(nowNanos) : free && !blocked)
                 && tryDispatch(request, nowNanos)) {
             return;
         }
         long waitNanos = backlog == null || blocked ? 0 : nowNanos - backlog.getFirst().arrivalNanos;
         if (waitNanos > request.getTimeoutNanos() / 2) {
             refuseAsLate(request, waitNanos);
+        } else if (backlog == null) {
+            backlogs.put(request.getBacklogKey(), new ArrayDeque<>(List.of(request)));
         } else {
-            backlogs.computeIfAbsent(request.caller, _ -> new ArrayDeque<>()).add(request);
+            backlog.add(request);
         }
         drain();
     }
 
     /** Dispatches {@code request} if the backlog waits for an event that this request does not need. */
     public boolean tryOvertake(OpenRequest request) {
-        if (!blocked || backlogs.isEmpty()) {
+        if (backlogs.isEmpty() || !(blocked || request.queueWeight <= FREE_WEIGHT)) {
             return false;
         }
+        boolean wasBlocked = blocked;
         boolean isDispatched = tryDispatch(request, loop.getNanoTime());
-        blocked = true;
+        blocked = wasBlocked;
         return isDispatched;
     }
 
     public void drain() {
+        if (backlogs.isEmpty()) {
+            return;
+        }
         renewQuantum();
-        while (!backlogs.isEmpty() && remainingWeight > 0) {
-            if (!runTurn(backlogs.firstEntry().getKey(), backlogs.firstEntry().getValue())) {
+        long nowNanos = loop.getNanoTime();
+        while (!backlogs.isEmpty() && hasCapacity(nowNanos)) {
+            Map.Entry<Object, ArrayDeque<OpenRequest>> turn = backlogs.firstEntry();
+            if (!runTurn(turn.getKey(), turn.getValue(), nowNanos)) {
                 return;
             }
         }
+        if (remainingWeight <= 0) {
+            scheduleDrain();
+        }
+    }
+
+    private boolean hasCapacity(long nowNanos) {
+        return remainingWeight > 0 && inFlight.hasCapacity(nowNanos);
+    }
+
+    private void scheduleDrain() {
         if (!backlogs.isEmpty() && !drainScheduled) {
             drainScheduled = true;
             loop.runInNextIteration(() -> {
@@ -87,18 +125,20 @@ public final class RequestQueue {
         }
     }
 
-    private boolean runTurn(GroupCaller caller, ArrayDeque<OpenRequest> backlog) {
-        long nowNanos = loop.getNanoTime();
-        int endWeight = remainingWeight - TURN_WEIGHT;
-        while (!backlog.isEmpty() && remainingWeight > endWeight) {
-            if (!tryDispatch(backlog.getFirst(), nowNanos)) {
+    /** An interrupted turn keeps its remainder. With a new turn each time, one backlog would stay first while it lasts. */
+    private boolean runTurn(Object key, ArrayDeque<OpenRequest> backlog, long nowNanos) {
+        while (!backlog.isEmpty() && turnWeight > 0) {
+            OpenRequest request = backlog.getFirst();
+            if (!inFlight.hasCapacity(nowNanos) || !tryDispatch(request, nowNanos)) {
                 return false;
             }
             backlog.removeFirst();
+            turnWeight -= request.queue == null ? 0 : request.queueWeight;
         }
-        backlogs.remove(caller);
+        turnWeight = TURN_WEIGHT;
+        backlogs.remove(key);
         if (!backlog.isEmpty()) {
-            backlogs.put(caller, backlog);
+            backlogs.put(key, backlog);
         }
         return true;
     }
@@ -107,20 +147,35 @@ public final class RequestQueue {
         if (!request.open) {
             return true;
         }
-        int weight = request.getQueueWeight();
         request.queueDelayNanos = nowNanos - request.arrivalNanos;
         if (request.queueDelayNanos > request.getTimeoutNanos()) {
             refuseAsLate(request, request.queueDelayNanos);
             return true;
         }
         blocked = !dispatcher.test(request);
-        remainingWeight -= blocked ? 0 : weight;
-        return !blocked;
+        if (blocked) {
+            return false;
+        }
+        remainingWeight -= request.queueWeight;
+        request.queue = this;
+        if (request.open) {
+            inFlight.addRequest(request, nowNanos);
+        }
+        return true;
     }
 
-    private static void refuseAsLate(OpenRequest request, long waitNanos) {
-        request.refuseAsOverloaded("requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-                + " ms for the event loop, too long for timeout_millis=" + request.request.timeoutMillis());
+    void onRequestFinished(OpenRequest request) {
+        if (inFlight.removeRequest(request)) {
+            scheduleDrain();
+        }
+    }
+
+    private void refuseAsLate(OpenRequest request, long waitNanos) {
+        long requestId = request.request.id();
+        request.caller.send(
+                blocked
+                        ? Failures.createOverloaded(requestId, blockingCause.get())
+                        : Failures.createOverloaded(requestId, Failures.createLateRefusal(request.request, waitNanos)));
     }
 
     private void renewQuantum() {

@@ -38,7 +38,7 @@ public interface ControlPlane {
     void onPeerRefused(String node);
 
     /** The result of {@link DataPlane#sendLinkProbe}. */
-    void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond);
+    void onLinkProbeResponse(String node, long sentNanos);
 
     /** A local replica started, or its epoch, view, status or serving flag changed. */
     void onReplicaChanged(HostedReplica replica);

@@ -45,8 +45,8 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Probes the replication connection to {@code node} that {@code connectionIndex} selects. */
     void sendLinkProbe(String node, int connectionIndex, long sentNanos);
 
-    /** Tells all replicas which nodes have slow disks. Those count as reachable in a group that needs one of them. */
-    void setSlowDiskNodes(Set<String> nodes);
+    /** Tells all replicas which nodes have slow disks or starved loops. Those count as reachable in a group that needs one of them. */
+    void setSlowNodes(Set<String> nodes);
 
     /** Returns how long the WAL sync in progress has taken, or 0 if none is in progress. */
     long getSyncStallNanos();
@@ -56,6 +56,14 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
 
     /** Returns the longest time for which any other event loop of this node has not run. */
     long getLoopStallNanos();
+
+    /** Creates a sample from a loop's timer delay, and from the CPU time and the events since its start. */
+    interface LoopSampleFactory<T> {
+        T createSample(long delayNanos, long cpuNanos, long eventCount);
+    }
+
+    /** Returns one sample for each replica loop, without waiting for any. */
+    <T> List<T> sampleLoops(LoopSampleFactory<T> factory);
 
     /** Returns the duration of the latest completed WAL sync. */
     long getLastSyncNanos();

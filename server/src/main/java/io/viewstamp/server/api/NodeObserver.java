@@ -20,6 +20,11 @@ public interface NodeObserver {
     /** A response enters a client's connection, on the same thread as that connection's requests. */
     default void onResponseSent(int loopIndex, @Nullable FailureCode failureCode, int sizeBytes) {}
 
+    /** Returns null if requests need not be timed. */
+    default @Nullable RequestRecorder getRequestRecorder() {
+        return null;
+    }
+
     /** Runs on the WAL's thread. */
     default void onWalSynced(long durationNanos) {}
 

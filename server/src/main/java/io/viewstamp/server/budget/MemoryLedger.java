@@ -297,10 +297,10 @@ public final class MemoryLedger {
         storageQueueBytes = bytes;
     }
 
-    /** Returns the refusal of a further stream, or null if there is memory for it. */
-    public @Nullable String findStreamShortage(boolean isResumed) {
+    /** Returns the refusal of a further stream, or null if it leaves more than {@code spareBytes} for others. */
+    public @Nullable String findStreamShortage(boolean isResumed, long spareBytes) {
         MemoryPlan current = plan;
-        return current.getFreeClientBytes(isResumed) > 0
+        return current.getFreeClientBytes(isResumed) > spareBytes
                 ? null
                 : ResourceBudget.describeRefusal(MEMORY, nodeName, current.getUsedBytes(), current.getLimitBytes());
     }

@@ -1,5 +1,6 @@
 package io.viewstamp.server.capacity;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.replication.ReceiveWindow;
 import io.viewstamp.server.budget.HeapReservation;
 import io.viewstamp.server.budget.MemoryLedger;
@@ -24,6 +25,7 @@ public final class GroupMemory {
     private ReplicaUsage usage = ReplicaUsage.NONE;
     private long reportedLogBytes;
     private long streamBytes;
+    private long reportedStreamBytes;
 
     /** The size of the state that this member has promised to a primary, or 0. */
     private long reservedBytes;
@@ -73,7 +75,16 @@ public final class GroupMemory {
     }
 
     public void setStreamUsage(int streamCount, long requestBytes) {
-        streamBytes = (long) streamCount * STREAM_BYTES + 2 * requestBytes;
+        streamBytes = estimateStreamBytes(streamCount, requestBytes);
+    }
+
+    public static long estimateStreamBytes(int streamCount, long requestBytes) {
+        return (long) streamCount * STREAM_BYTES + 2 * requestBytes;
+    }
+
+    /** Returns false if the streams have changed since {@link #updateAccount}. */
+    public boolean hasReportedStreams() {
+        return streamBytes == reportedStreamBytes;
     }
 
     public void setLacksDiskSpace(boolean lacksDiskSpace) {
@@ -115,6 +126,7 @@ public final class GroupMemory {
         obsoleteBytes = service == null ? 0 : peakBytes - footprintBytes;
         measuredServiceBytes = sumServiceBytes();
         reportedLogBytes = host.getLogBytes();
+        reportedStreamBytes = streamBytes;
         long heldBytes = Math.max(stateBytes, Math.max(allocatedBytes, reservedBytes));
         ReplicaUsage measured = new ReplicaUsage(
                 heldBytes + streamBytes,
@@ -174,6 +186,11 @@ public final class GroupMemory {
         isGroupUnavailable = false;
         updateAccount();
         followedBytes = footprintBytes;
+        if (isLoading && service.getFeatureLevel() < FeatureLevel.REVISED_HEAP_SIZES) {
+            // The release that wrote this log held its history in the same heap, and logged the compactions that free
+            // it.
+            return ledger.getLoadableBytes() + service.getHistoryBytes() >= 0;
+        }
         return isLoading ? ledger.getLoadableBytes() >= 0 : !ledger.exceedsUnloadLimit();
     }
 

@@ -5,6 +5,7 @@ import io.viewstamp.replication.ReceiveWindow;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.server.budget.MemberCapacity;
 import io.viewstamp.server.budget.MemoryLedger;
+import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.WritePriority;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -80,6 +81,10 @@ public final class WriteGate {
 
     /** Returns the message for a write that has waited too long. */
     public String describeDelay() {
+        GroupService service = host.findService();
+        if (service != null && service.isDelayingPutsForList()) {
+            return "the write waits for a paged list or backup, whose changed keys exceed history_bytes";
+        }
         if (blockingMember == null) {
             return "the log of the group is full";
         }

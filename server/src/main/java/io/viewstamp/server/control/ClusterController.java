@@ -3,13 +3,13 @@ package io.viewstamp.server.control;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.ClusterHealth;
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.LoopSample;
 import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeDisk;
 import io.viewstamp.management.NodeIntent;
-import io.viewstamp.management.ProbeResponse;
 import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
 import io.viewstamp.protocol.ClusterStatus;
@@ -67,6 +67,7 @@ public final class ClusterController implements ControlPlane {
                 dataPlane.getDiskId(),
                 identity.advertisedAddress(),
                 identity.zone(),
+                identity.labels(),
                 identity.etcdAddresses(),
                 identity.seeds(),
                 identity.replacementTimeout());
@@ -112,8 +113,8 @@ public final class ClusterController implements ControlPlane {
     }
 
     @Override
-    public void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond) {
-        manager.onLinkProbeResponse(node, new ProbeResponse(sentNanos, saturated, eventsPerSecond));
+    public void onLinkProbeResponse(String node, long sentNanos) {
+        manager.onLinkProbeResponse(node, sentNanos);
     }
 
     @Override
@@ -242,6 +243,11 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public List<LoopSample> sampleLoops() {
+            return dataPlane.sampleLoops(LoopSample::new);
+        }
+
+        @Override
         public long getLastSyncNanos() {
             return dataPlane.getLastSyncNanos();
         }
@@ -288,8 +294,8 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
-        public void onSlowDiskNodesChanged(Set<String> nodes) {
-            dataPlane.setSlowDiskNodes(nodes);
+        public void onSlowNodesChanged(Set<String> nodes) {
+            dataPlane.setSlowNodes(nodes);
         }
 
         @Override

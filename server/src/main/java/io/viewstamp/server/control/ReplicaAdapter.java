@@ -10,6 +10,7 @@ import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.LocalReports.ReplicaChange;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.Descriptors;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +58,8 @@ final class ReplicaAdapter implements ReplicaController {
                 report.status() == ReplicaStatus.RECOVERING
                         || (replica.loading() && phase != LocalReplica.Phase.RETIRED),
                 replica.requestCount(),
-                replica.info().getFeatureLevel());
+                replica.info().getFeatureLevel(),
+                Constraints.toConstraints(replica.info().getConfiguration()));
     }
 
     @Override

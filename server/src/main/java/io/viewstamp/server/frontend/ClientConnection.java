@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
@@ -12,10 +13,13 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
+import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.IterationBudget;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.RequestRecorder;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.ReplicaLoop;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
@@ -37,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * One client connection, on the loop that accepted it. That loop parses requests and serializes responses, so a
  * single busy group shares this work with the other loops.
  */
-public final class ClientConnection implements ChannelListener {
+public final class ClientConnection implements ChannelListener, IterationBudget.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
     /** A longer frame is treated as a protocol error, not as a request. */
@@ -64,7 +68,10 @@ public final class ClientConnection implements ChannelListener {
 
     private final RequestBuffer requests;
     private final ResponseBuffer responses;
+    private final IterationBudget.Connection calls;
     private final GetDispatcher.Client gets;
+    private final RequestAudit audit;
+    private final @Nullable RequestTimer timer;
 
     private final List<Runnable> withheldCredits = new ArrayList<>(0);
 
@@ -83,7 +90,8 @@ public final class ClientConnection implements ChannelListener {
             int featureLevel,
             HostingContext context,
             List<ReplicaLoop> replicaLoops,
-            GetDispatcher getDispatcher) {
+            GetDispatcher getDispatcher,
+            RequestAudit audit) {
         this.channel = channel;
         this.clusterIdReported = reportedClusterId != 0;
         this.featureLevel = featureLevel;
@@ -97,6 +105,12 @@ public final class ClientConnection implements ChannelListener {
         this.requests = new RequestBuffer(channel, context.budget().getBuffers());
         this.responses = new ResponseBuffer(channel, context, this::grantWithheldCredits);
         this.gets = getDispatcher.addClient(this::send, responses::isWritable, this::attachToGroup);
+        this.calls = replicaLoops.get(loop.getIndex()).getIterationBudget().addConnection(this);
+        this.audit = audit;
+        RequestRecorder recorder = context.observer().getRequestRecorder();
+        this.timer = recorder == null ? null : new RequestTimer(recorder, loop.getIndex(), context.routes()::find);
+        channel.addCloseAction(audit::close);
+        channel.addCloseAction(calls::close);
         channel.addCloseAction(gets::close);
         channel.addCloseAction(requests::close);
         channel.addCloseAction(responses::close);
@@ -153,6 +167,10 @@ public final class ClientConnection implements ChannelListener {
             return;
         }
         context.observer().onRequestReceived(loop.getIndex(), request.getBodyCase(), length);
+        audit.onRequest(request);
+        if (timer != null) {
+            timer.onRequest(request, replicaLoops.get(loop.getIndex()).estimateArrivalNanos());
+        }
         requestCount.incrementAndGet();
         updateEvictability(request);
         int weight = RequestLimit.getWeight(parsedBytes);
@@ -221,19 +239,32 @@ public final class ClientConnection implements ChannelListener {
         Response refusal = access.needsGroupCheck(request) ? checkGroupAccess(request) : null;
         if (refusal != null) {
             send(refusal);
-            return;
+        } else if (bypassesBudget(request) || calls.tryAdmit(request, weight)) {
+            dispatchRequest(request, weight, 0);
         }
-        LoopSource source = getSource(context.transport().getLoopIndex(groupId));
+    }
+
+    /** The responses of streams have the {@link DeliveryWindow}, and a stream's requests must keep their order. */
+    private static boolean bypassesBudget(ClientRequest request) {
+        return GroupService.hasPriority(request)
+                || GroupService.opensStream(request)
+                || GroupService.isStreamControl(request)
+                || request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY;
+    }
+
+    @Override
+    public void dispatchRequest(ClientRequest request, int weight, long waitNanos) {
+        LoopSource source = getSource(context.transport().getLoopIndex(request.groupId()));
         ReplicaLoop target = source.replicaLoop;
         // Any member serves a batch of gets, so those of a client without route notices take the general path.
         if (request instanceof ClientRequest.Get get && source.acceptsAnyMember()) {
-            String reason = gets.tryDispatch(get, weight);
-            if (reason != null) {
-                refuseRequest(request, target, reason);
+            Failure overload = gets.tryDispatch(get, weight, waitNanos);
+            if (overload != null) {
+                refuseRequest(request, overload);
             }
             return;
         }
-        long arrivalNanos = replicaLoops.get(loop.getIndex()).estimateArrivalNanos();
+        long arrivalNanos = replicaLoops.get(loop.getIndex()).estimateArrivalNanos() - waitNanos;
         if (source.local) {
             target.onRequest(request, weight, arrivalNanos, source);
             return;
@@ -251,27 +282,39 @@ public final class ClientConnection implements ChannelListener {
         } else {
             refuseRequest(
                     request,
-                    target,
-                    "node " + context.nodeName() + " has its limit of " + maxWeight
-                            + " requests queued for the event loop of the group");
+                    Failures.createOverloaded(
+                                    request.id(),
+                                    "node " + context.nodeName() + " has its limit of " + maxWeight
+                                            + " requests queued for the event loop of the group")
+                            .getFailure());
         }
     }
 
-    private void refuseRequest(ClientRequest request, ReplicaLoop target, String reason) {
+    @Override
+    public void refuseRequest(ClientRequest request, Failure refusal) {
+        ReplicaLoop target = replicaLoops.get(context.transport().getLoopIndex(request.groupId()));
         // A client takes OVERLOADED as the response of a serving primary, and would never look for its successor.
         send(
                 !target.getLoop().equals(loop) && target.isTickOverdue()
                         ? Failures.createFailure(
                                 request.id(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled")
-                        : Failures.createOverloaded(request.id(), reason));
+                        : Response.newBuilder()
+                                .setId(request.id())
+                                .setFailure(refusal)
+                                .build());
     }
 
     /** A group whose name this node has not learned is not served, even if the node hosts it. */
     private @Nullable Response checkGroupAccess(ClientRequest request) {
         Route route = context.routes().find(request.groupId());
-        return route == null
-                ? createUnknownGroupFailure(request)
-                : access.checkGroupRequest(request, route.getNamespace());
+        if (route == null) {
+            return createUnknownGroupFailure(request);
+        }
+        Response refusal = access.checkGroupRequest(request, route.getNamespace());
+        if (refusal != null) {
+            audit.onRequestDenied(request, route.getNamespace());
+        }
+        return refusal;
     }
 
     private Response createUnknownGroupFailure(ClientRequest request) {
@@ -381,6 +424,10 @@ public final class ClientConnection implements ChannelListener {
 
     private void send(ClientResponse response) {
         requests.onResponse(response.getId());
+        audit.onResponse(response);
+        if (timer != null) {
+            timer.onResponse(response, loop.getNanoTime());
+        }
         responses.send(response);
     }
 

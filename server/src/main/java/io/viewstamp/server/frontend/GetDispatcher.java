@@ -1,10 +1,15 @@
 package io.viewstamp.server.frontend;
 
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.server.admission.GroupCaller;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.ReplicaLoop;
+import io.viewstamp.server.serving.BackupVersion;
+import io.viewstamp.server.serving.LinkRounds;
+import io.viewstamp.server.serving.SharedReads;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.statemachine.codec.ClientRequest;
@@ -12,10 +17,11 @@ import io.viewstamp.statemachine.codec.ClientResponse;
 import io.viewstamp.statemachine.codec.GetBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -25,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the gets of one loop's connections. This loop admits each get and encodes its response. The group's loop sees only
- * {@link GetBatch batches}, which it treats like any other read, so a busy group's work per get is one look-up.
+ * {@link GetBatch batches}, so its work per get is one look-up. It treats a batch of one group like any other read. Groups
+ * that have made a {@link SharedReads.Offer} share batches, which bypass their queues and rounds.
  */
 public final class GetDispatcher {
 
@@ -33,6 +40,9 @@ public final class GetDispatcher {
     private static final int MAX_POOLED_BYTES = 6 * 1024 * 1024;
 
     private static final int BUFFER_BUDGET_PER_POOLED_BYTE = 8;
+
+    /** A group's further gets of an iteration fill batches of its own, which take turns in its queue. */
+    private static final int MAX_SHARED_GETS_PER_GROUP = GetBatch.MAX_GET_COUNT;
 
     private final ReplicaLoop replicaLoop;
     private final Loop loop;
@@ -42,11 +52,17 @@ public final class GetDispatcher {
     private final List<BatchSource> sources;
     private final Long2ObjectOpenHashMap<Group> groups = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<Batch> submittedBatches = new Long2ObjectOpenHashMap<>();
-    private final List<Group> groupsWithNewGets = new ArrayList<>();
+    private final ArrayDeque<Batcher> batchersWithNewGets = new ArrayDeque<>();
     private final ArrayDeque<Batch> pooledBatches = new ArrayDeque<>();
     private final Runnable submitTask = this::submitOpenBatches;
     private int pooledBytes;
     private long lastBatchId;
+    private boolean isSubmissionScheduled;
+
+    /** When the first get since the last submission was added. */
+    private long iterationStartNanos;
+
+    private long iterationCount;
 
     public GetDispatcher(ReplicaLoop replicaLoop, List<ReplicaLoop> replicaLoops, HostingContext context) {
         this.replicaLoop = replicaLoop;
@@ -65,8 +81,19 @@ public final class GetDispatcher {
     }
 
     private void submitOpenBatches() {
-        groupsWithNewGets.forEach(Group::submitOpenBatch);
-        groupsWithNewGets.clear();
+        while (!batchersWithNewGets.isEmpty()) {
+            batchersWithNewGets.remove().submitOpenBatch();
+        }
+        isSubmissionScheduled = false;
+    }
+
+    private void scheduleSubmission() {
+        if (!isSubmissionScheduled) {
+            isSubmissionScheduled = true;
+            iterationStartNanos = loop.getNanoTime();
+            iterationCount++;
+            loop.defer(submitTask);
+        }
     }
 
     private Batch acquireBatch() {
@@ -81,13 +108,14 @@ public final class GetDispatcher {
     private void releaseBatch(Batch batch) {
         if (pooledBytes < maxPooledBytes) {
             Arrays.fill(batch.readers, 0, batch.gets.getSize(), null);
+            Arrays.fill(batch.sharedReads, 0, batch.gets.getSize(), null);
             batch.gets.reset(0, 0);
             pooledBytes += batch.gets.estimateHeapBytes();
             pooledBatches.addLast(batch);
         }
     }
 
-    private void onResponse(ClientResponse response) {
+    private void onResponse(ClientResponse response, SharedReads.@Nullable Offer offer) {
         if (response.getId() == 0) {
             Response notice = response.toMessage();
             getGroup(notice.getRouteChange().getGroupId()).routeNotice = notice;
@@ -95,10 +123,8 @@ public final class GetDispatcher {
         }
         Batch batch = submittedBatches.remove(response.getId());
         if (response instanceof GetBatch.Result result) {
-            for (int index = 0; index < batch.gets.getSize(); index++) {
-                batch.finishGet(index, result.createResponse(index, batch.requestIds[index]));
-            }
-            releaseBatch(batch);
+            batch.readers[0].group.setOffer(offer);
+            finishBatch(batch, result);
             return;
         }
         // A failed batch is not reused, because the group's loop may still refer to it.
@@ -113,6 +139,21 @@ public final class GetDispatcher {
             // The node may not host the group, in which case nothing else would remove it.
             removeGroup(batch.gets.groupId());
         }
+    }
+
+    private void finishBatch(Batch batch, GetBatch.Result result) {
+        for (int index = 0; index < batch.gets.getSize(); index++) {
+            long requestId = batch.requestIds[index];
+            if (batch.gets.isAnswered(index)) {
+                batch.finishGet(index, result.createResponse(index, requestId));
+            } else {
+                Reader reader = batch.readers[index];
+                reader.group.setOffer(null);
+                reader.group.addGet(
+                        batch.gets.copyGet(index, requestId, reader.group.groupId), batch.weights[index], 0, reader);
+            }
+        }
+        releaseBatch(batch);
     }
 
     private Group getGroup(long groupId) {
@@ -140,9 +181,9 @@ public final class GetDispatcher {
             this.attachToGroup = attachToGroup;
         }
 
-        /** Returns null, or the reason for which {@code get} is not admitted. */
+        /** Returns null, or the refusal of {@code get}, which has already waited for {@code waitNanos}. */
         @Nullable
-        String tryDispatch(ClientRequest.Get get, int weight) {
+        Failure tryDispatch(ClientRequest.Get get, int weight, long waitNanos) {
             Reader reader = readers.get(get.groupId());
             if (reader == null) {
                 reader = new Reader(this, getGroup(get.groupId()));
@@ -150,7 +191,7 @@ public final class GetDispatcher {
                 reader.group.readers.add(reader);
             }
             if (!reader.group.limit.hasCapacity(reader.openWeight, false)) {
-                String refusal = reader.group.limit.describeRefusal();
+                Failure refusal = reader.group.limit.createRefusal();
                 if (reader.group.routeNotice == null && reader.group.limit.isIdle()) {
                     removeGroup(get.groupId());
                 }
@@ -161,7 +202,7 @@ public final class GetDispatcher {
                 attachToGroup.accept(get.groupId());
             }
             reader.addWeight(weight);
-            reader.group.addGet(get, weight, reader);
+            reader.group.selectBatcher().addGet(get, weight, waitNanos, reader);
             return null;
         }
 
@@ -216,60 +257,145 @@ public final class GetDispatcher {
         }
     }
 
-    /** The gets of this loop to one group. */
-    private final class Group {
-        private final long groupId;
-        private final RequestLimit.GroupShare limit =
-                replicaLoop.getRequestLimit().createGroupShare();
-        private final Set<Reader> readers = new LinkedHashSet<>();
-        private @Nullable Response routeNotice;
-        private @Nullable Batch openBatch;
-        private long arrivalNanos;
+    /** Fills batches, and submits each when it is full or the iteration ends. */
+    private abstract class Batcher {
+        /** 0 for batches of several groups. */
+        final long groupId;
 
-        Group(long groupId) {
+        final BatchSource source;
+        private @Nullable Batch openBatch;
+
+        Batcher(long groupId, BatchSource source) {
             this.groupId = groupId;
+            this.source = source;
         }
 
-        void addGet(ClientRequest.Get get, int weight, Reader reader) {
-            Batch batch = openBatch == null ? startBatch() : openBatch;
+        final void addGet(ClientRequest.Get get, int weight, long waitNanos, Reader reader) {
+            Batch batch = openBatch == null ? startBatch(waitNanos) : openBatch;
             int index = batch.gets.addGet(get);
             batch.requestIds[index] = get.id();
             batch.weights[index] = weight;
             batch.readers[index] = reader;
+            batch.sharedReads[index] = reader.group.sharedReads;
             if (batch.gets.isFull()) {
                 submitOpenBatch();
             }
         }
 
-        private Batch startBatch() {
-            if (groupsWithNewGets.isEmpty()) {
-                loop.defer(submitTask);
-            }
-            groupsWithNewGets.add(this);
-            arrivalNanos = replicaLoop.estimateArrivalNanos();
+        /** The batch reports the delay of its first get for all. */
+        private Batch startBatch(long waitNanos) {
+            scheduleSubmission();
+            batchersWithNewGets.add(this);
             Batch batch = acquireBatch();
             batch.gets.reset(++lastBatchId, groupId);
+            batch.arrivalNanos = replicaLoop.estimateArrivalNanos() - waitNanos;
             openBatch = batch;
             return batch;
         }
 
         /** No get joins a submitted batch, so the quorum confirmation begins after the arrival of each. */
-        void submitOpenBatch() {
+        final void submitOpenBatch() {
             Batch batch = openBatch;
             if (batch != null) {
                 openBatch = null;
-                submittedBatches.put(batch.gets.id(), batch);
-                sources.get(transport.getLoopIndex(groupId)).submitBatch(batch.gets, arrivalNanos);
+                submitBatch(batch);
             }
+        }
+
+        abstract void submitBatch(Batch batch);
+    }
+
+    /** The gets of this loop to one group. */
+    private final class Group extends Batcher {
+        private final RequestLimit.GroupShare limit =
+                replicaLoop.getRequestLimit().createGroupShare();
+        private final Set<Reader> readers = new LinkedHashSet<>();
+        private @Nullable Response routeNotice;
+
+        // From the group's latest offer.
+        private @Nullable SharedBatcher sharedBatcher;
+        private @Nullable SharedReads sharedReads;
+        private long offerExpiryNanos;
+
+        private long lastIteration;
+        private int iterationGetCount;
+
+        Group(long groupId) {
+            super(groupId, sources.get(transport.getLoopIndex(groupId)));
+        }
+
+        void setOffer(SharedReads.@Nullable Offer offer) {
+            sharedBatcher = offer == null ? null : source.getSharedBatcher(offer.rounds());
+            sharedReads = offer == null ? null : offer.reads();
+            offerExpiryNanos = offer == null ? 0 : offer.expiryNanos();
+        }
+
+        Batcher selectBatcher() {
+            scheduleSubmission();
+            iterationGetCount = lastIteration == iterationCount ? iterationGetCount + 1 : 1;
+            lastIteration = iterationCount;
+            return sharedBatcher != null
+                            && iterationGetCount <= MAX_SHARED_GETS_PER_GROUP
+                            && iterationStartNanos - offerExpiryNanos < 0
+                    ? sharedBatcher
+                    : this;
+        }
+
+        @Override
+        void submitBatch(Batch batch) {
+            submittedBatches.put(batch.gets.id(), batch);
+            source.runOnTarget(() -> source.target.onRequest(batch.gets, 1, batch.arrivalNanos, source));
         }
     }
 
-    /** A {@link GetBatch}, and what only this loop needs of each get. */
+    /** The gets of this loop to the groups of one loop that rely on the same backup, or on their read leases. */
+    private final class SharedBatcher extends Batcher {
+        private final @Nullable LinkRounds rounds;
+
+        SharedBatcher(BatchSource source, @Nullable LinkRounds rounds) {
+            super(0, source);
+            this.rounds = rounds;
+        }
+
+        @Override
+        void submitBatch(Batch batch) {
+            source.runOnTarget(() -> confirmBatch(batch));
+        }
+
+        /** Runs on the groups' loop. That loop may have lost its last group, and would then notice no timeout. */
+        private void confirmBatch(Batch batch) {
+            long queueDelayNanos = source.target.getLoop().getNanoTime() - batch.arrivalNanos;
+            if (rounds != null && batch.getSharedReads(0).reliesOn(rounds)) {
+                rounds.fetchVersion(version -> readRecords(batch, version, queueDelayNanos));
+            } else {
+                readRecords(batch, BackupVersion.NONE, queueDelayNanos);
+            }
+        }
+
+        /** Runs on the groups' loop. */
+        private void readRecords(Batch batch, long version, long queueDelayNanos) {
+            for (int index = 0; index < batch.gets.getSize(); index++) {
+                if (!batch.getSharedReads(index).tryRead(batch.gets, index, rounds, version)) {
+                    batch.gets.setUnanswered(index);
+                }
+            }
+            GetBatch.Result result = batch.gets.createResult();
+            GroupCaller.addDelays(result, source.target.getLoop().getNanoTime() - batch.arrivalNanos, queueDelayNanos);
+            source.runOnDispatcher(() -> finishBatch(batch, result));
+        }
+    }
+
+    /** A {@link GetBatch}, and the origin and destination of each get. */
     private static final class Batch {
         private final GetBatch gets = new GetBatch();
         private final long[] requestIds = new long[GetBatch.MAX_GET_COUNT];
         private final int[] weights = new int[GetBatch.MAX_GET_COUNT];
         private final Reader[] readers = new Reader[GetBatch.MAX_GET_COUNT];
+
+        /** Only the groups' loop calls these. */
+        private final @Nullable SharedReads[] sharedReads = new SharedReads[GetBatch.MAX_GET_COUNT];
+
+        private long arrivalNanos;
 
         void finishGet(int index, ClientResponse response) {
             Reader reader = readers[index];
@@ -277,41 +403,53 @@ public final class GetDispatcher {
             reader.sendRouteIfChanged();
             reader.client.output.accept(response);
         }
+
+        SharedReads getSharedReads(int index) {
+            return Objects.requireNonNull(sharedReads[index]);
+        }
     }
 
     /** This dispatcher on the loop of some groups. */
     private final class BatchSource extends RequestSource {
         private final ReplicaLoop target;
 
+        /** Used on the dispatcher's loop. The key null stands for read leases. */
+        private final Map<@Nullable LinkRounds, SharedBatcher> sharedBatchers = new HashMap<>();
+
         BatchSource(ReplicaLoop target) {
             this.target = target;
         }
 
-        void submitBatch(GetBatch batch, long arrivalNanos) {
+        SharedBatcher getSharedBatcher(@Nullable LinkRounds rounds) {
+            return sharedBatchers.computeIfAbsent(rounds, _ -> new SharedBatcher(this, rounds));
+        }
 
-            if (target.equals(replicaLoop)) {
-                target.onRequest(batch, 1, arrivalNanos, this);
+        void runOnTarget(Runnable task) {
+            runOnLoop(loop, target.getLoop(), task);
+        }
+
+        void runOnDispatcher(Runnable task) {
+            runOnLoop(target.getLoop(), loop, task);
+        }
+
+        private static void runOnLoop(Loop current, Loop destination, Runnable task) {
+            if (current.equals(destination)) {
+                task.run();
             } else {
-                loop.post(target.getLoop(), () -> target.onRequest(batch, 1, arrivalNanos, this));
+                current.post(destination, task);
             }
         }
 
         @Override
         public void send(ClientResponse response) {
-            if (target.equals(replicaLoop)) {
-                onResponse(response);
-            } else {
-                target.getLoop().post(loop, () -> onResponse(response));
-            }
+            SharedReads.Offer offer =
+                    response instanceof GetBatch.Result result ? target.createReadOffer(result.getGroupId()) : null;
+            runOnDispatcher(() -> onResponse(response, offer));
         }
 
         @Override
         public void onCallerRemoved(long groupId) {
-            if (target.equals(replicaLoop)) {
-                removeGroup(groupId);
-            } else {
-                target.getLoop().post(loop, () -> removeGroup(groupId));
-            }
+            runOnDispatcher(() -> removeGroup(groupId));
         }
 
         @Override

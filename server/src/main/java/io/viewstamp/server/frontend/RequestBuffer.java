@@ -13,12 +13,18 @@ final class RequestBuffer {
     /** A connection's only large request may overdraw the budget up to this size, which covers a batch of renewals. */
     private static final int MAX_OVERDRAFT_BYTES = 128 * 1024;
 
+    /** A connection must leave this fraction of its own use free, so that its backlog refuses its own requests first. */
+    private static final int SPARE_DIVISOR = 4;
+
     private final FramedChannel channel;
     private final ResourceBudget budget;
     private final Long2LongOpenHashMap bytesByRequestId = new Long2LongOpenHashMap(0);
 
     /** The size of the frame that is arriving, if it is charged. */
     private int frameBytes;
+
+    /** The sum of {@link #bytesByRequestId}. */
+    private long requestBytes;
 
     private long frameStartNanos;
     private boolean checkScheduled;
@@ -44,7 +50,9 @@ final class RequestBuffer {
                 && bytesByRequestId.isEmpty()
                 && budget.getUsed() < budget.getLimit() / 2 * 3) {
             budget.acquire(bytes);
-        } else if (!budget.tryAcquire(bytes)) {
+        } else if (budget.tryAcquire(bytes + requestBytes / SPARE_DIVISOR)) {
+            budget.release(requestBytes / SPARE_DIVISOR);
+        } else {
             return false;
         }
         frameBytes = bytes;
@@ -99,18 +107,22 @@ final class RequestBuffer {
             budget.release(frameBytes);
         } else {
             bytesByRequestId.addTo(request.id(), frameBytes);
+            requestBytes += frameBytes;
         }
         frameBytes = 0;
     }
 
     void onResponse(long requestId) {
         if (!bytesByRequestId.isEmpty()) {
-            budget.release(bytesByRequestId.remove(requestId));
+            long releasedBytes = bytesByRequestId.remove(requestId);
+            requestBytes -= releasedBytes;
+            budget.release(releasedBytes);
         }
     }
 
     void close() {
-        budget.release(frameBytes + bytesByRequestId.values().longStream().sum());
+        budget.release(frameBytes + requestBytes);
+        requestBytes = 0;
         frameBytes = 0;
         bytesByRequestId.clear();
     }

@@ -4,6 +4,7 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.capacity.GroupCapacity;
+import io.viewstamp.server.capacity.GroupMemory;
 import io.viewstamp.server.replica.PeerLevels;
 import io.viewstamp.server.serving.OutageMeter;
 import io.viewstamp.server.serving.TickClock;
@@ -75,8 +76,9 @@ final class GroupServiceContext implements ServiceContext {
     }
 
     @Override
-    public @Nullable String findStreamShortage(boolean isResumed) {
-        return context.ledger().findStreamShortage(isResumed);
+    public @Nullable String findStreamShortage(boolean isResumed, int spareCount, long spareRequestBytes) {
+        return context.ledger()
+                .findStreamShortage(isResumed, GroupMemory.estimateStreamBytes(spareCount, spareRequestBytes));
     }
 
     @Override

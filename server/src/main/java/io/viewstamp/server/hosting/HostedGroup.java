@@ -10,6 +10,7 @@ import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.Message;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.ReadLeaseSetting;
 import io.viewstamp.replication.ReceiveWindow;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaHost;
@@ -28,6 +29,7 @@ import io.viewstamp.server.capacity.WriteGate;
 import io.viewstamp.server.replica.GroupCheckpoints;
 import io.viewstamp.server.replica.GroupLog;
 import io.viewstamp.server.replica.HostedState;
+import io.viewstamp.server.replica.LoggedReadLease;
 import io.viewstamp.server.replica.PeerLevels;
 import io.viewstamp.server.replica.ServiceFactory;
 import io.viewstamp.server.replica.StatusLog;
@@ -43,10 +45,8 @@ import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,6 +63,13 @@ import org.slf4j.LoggerFactory;
 final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, CapacityHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
     private static final long RECENT_USE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** How long a busy group in normal operation may postpone {@link #tickServiceWithMaintenance}. */
+    private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    // A group is busy after this many ticks in succession with events. It cannot sleep until its next maintenance.
+    private static final int MIN_BUSY_TICK_COUNT = 3;
+    private static final long MAX_BUSY_TICK_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * TickClock.INTERVAL_MILLIS);
 
     /** Of a checkpoint with the smallest keys. */
     private static final int MAX_HEAP_TO_FILE_RATIO = 3;
@@ -89,15 +96,15 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     private final Backoff rebuildBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.MINUTES.toNanos(1));
     private final Runnable flushTask = this::flush;
 
-    /** The nodes that this replica has exchanged messages with; a learner is in no configuration. */
-    private final Set<String> contacts = new HashSet<>();
-
     /** Null before the start, after a failure and after the deletion. */
     private @Nullable Replica replica;
 
     private @Nullable ReplicaReport report;
     private long notifiedSequence;
     private long lastTickNanos;
+    private long lastMaintenanceNanos;
+    private long busyTickCount;
+    private boolean hasEventSinceTick;
     private boolean statusChanged;
     private boolean flushDeferred;
     private boolean isTicking;
@@ -146,6 +153,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
                 capacity.gate(),
                 context.budget().getBuffers(),
                 context.renewalBacklog(),
+                context.groupActivity()::isShared,
                 context.options());
     }
 
@@ -254,10 +262,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     private void closeReplica() {
+        requests.getSharedReads().onReplicaChanged();
         Replica closing = replica;
         replica = null;
         state.clear();
-        contacts.clear();
 
         if (closing != null) {
             try {
@@ -327,6 +335,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public boolean isPrimary() {
+        return report != null && !isRecovering() && report.primary().equals(context.nodeName());
+    }
+
+    @Override
     public boolean isRunning() {
         return replica != null;
     }
@@ -350,8 +363,14 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     @Override
     public void callLoadedService(Consumer<GroupService> action) {
-        if (!state.isLoading()) {
-            callReplica(_ -> action.accept(state.getService()));
+        if (replica == null || state.isLoading()) {
+            return;
+        }
+        wake();
+        try {
+            action.accept(state.getService());
+        } catch (RuntimeException | Error e) {
+            fail(e);
         }
     }
 
@@ -384,11 +403,17 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     void onMessage(String sender, Envelope envelope) {
-        if (!peerLevels.admitMessage(sender, state.getFeatureLevel())) {
+        boolean isAdmitted = context.transport().getFeatureLevel(sender) == FeatureLevel.CURRENT
+                || peerLevels.admitMessage(sender, state.getFeatureLevel());
+        if (replica == null || !isAdmitted) {
             return;
         }
-        contacts.add(sender);
-        callReplica(running -> running.onMessage(sender, envelope));
+        wake();
+        try {
+            replica.onMessage(sender, envelope);
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
         resumeParkedRequests();
     }
 
@@ -405,22 +430,25 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     private void onDurable(long sequence) {
-        if (sequence > notifiedSequence) {
-            notifiedSequence = sequence;
-            callReplica(running -> running.onDurable(sequence));
-            resumeParkedRequests();
+        if (replica == null || sequence <= notifiedSequence) {
+            return;
         }
+        notifiedSequence = sequence;
+        wake();
+        try {
+            replica.onDurable(sequence);
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+        resumeParkedRequests();
     }
 
     void onPeerConnected(String node) {
-        if (report != null
-                && (contacts.contains(node)
-                        || report.configuration().members().contains(node)
-                        || report.configuration().previousMembers().contains(node))) {
+        if (getMembers().contains(node)) {
             callReplica(running -> running.onPeerConnected(node));
-            if (report != null) {
-                requests.onPeerReconnected(node, report.primary());
-            }
+        }
+        if (report != null) {
+            requests.onPeerReconnected(node, report.primary());
         }
     }
 
@@ -431,7 +459,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     void onReachabilityChanged() {
         callReplica(Replica::onReachabilityChanged);
         requests.resume();
-        requests.redirectStreamsIfSick();
+        requests.onPeerHealthChanged();
     }
 
     @Override
@@ -439,6 +467,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         if (isTicking) {
             return;
         }
+        hasEventSinceTick = true;
         ticks.wake();
         markReportOutdated();
     }
@@ -454,9 +483,17 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     /** Returns the result of {@link #getTickDelayMillis} after the tick. */
     private long tick() {
         context.observer().onGroupTicked(groupId);
-        lastTickNanos = loop.getNanoTime();
+        long nowNanos = loop.getNanoTime();
+        busyTickCount = hasEventSinceTick && nowNanos - lastTickNanos < MAX_BUSY_TICK_GAP_NANOS ? busyTickCount + 1 : 0;
+        hasEventSinceTick = false;
+        lastTickNanos = nowNanos;
+        context.groupActivity().recordUse(groupId, nowNanos);
         markReportOutdated();
-        runTimers();
+        boolean includesMaintenance = !canPostponeMaintenance();
+        runTimers(includesMaintenance);
+        if (!includesMaintenance) {
+            return 0;
+        }
         long delayMillis = getTickDelayMillis();
         if (delayMillis > 0 && requests.hasRecentRenewals()) {
             owner.wakeOnRenewalBacklog(this);
@@ -464,26 +501,43 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         return delayMillis;
     }
 
-    private void runTimers() {
+    private void runTimers(boolean includesMaintenance) {
         isTicking = true;
         peerLevels.tick();
         requests.tick();
         serviceContext.tick(report != null && report.status() == ReplicaStatus.NORMAL && !isBetweenPrimaries());
-        runReplicaAction(running -> {
-            running.tick();
-            residency.tick(running, Objects.requireNonNull(report));
-            if (state.isLoading()) {
-
-                return;
-            }
-            state.getService().tick();
-            checkpoints.checkpointIfDue(running, state.getService());
-        });
+        runReplicaAction(Replica::tick);
+        if (includesMaintenance) {
+            runReplicaAction(this::tickServiceWithMaintenance);
+        } else {
+            callLoadedService(GroupService::tick);
+        }
         resumeParkedRequests();
         isTicking = false;
     }
 
-    /** Returns how long {@link #runTimers} has no effect without an event. Has one term for each of its steps. */
+    /** The log reports its own growth to the ledger, and any shortage of memory narrows the node's window. */
+    private boolean canPostponeMaintenance() {
+        return busyTickCount >= MIN_BUSY_TICK_COUNT
+                && lastTickNanos - lastMaintenanceNanos < MAINTENANCE_INTERVAL_NANOS
+                && report != null
+                && report.status() == ReplicaStatus.NORMAL
+                && !state.isLoading()
+                && context.ledger().getReceiveWindow() == ReceiveWindow.OPEN
+                && memory.hasReportedStreams();
+    }
+
+    /** Measures the replica's memory, and starts a checkpoint if one is due. This reads most of the group's objects. */
+    private void tickServiceWithMaintenance(Replica running) {
+        lastMaintenanceNanos = lastTickNanos;
+        residency.tick(running, Objects.requireNonNull(report));
+        if (!state.isLoading()) {
+            state.getService().tick();
+            checkpoints.checkpointIfDue(running, state.getService());
+        }
+    }
+
+    /** Returns how long a tick has no effect without an event. Has one term for each step of its timers and maintenance. */
     private long getTickDelayMillis() {
         if (!peerLevels.isIdle() || !requests.isIdle()) {
             return 0;
@@ -506,7 +560,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         }
         long delayMillis = getTickDelayMillis();
         int initialOutputCount = outputCount;
-        runTimers();
+        runTimers(true);
         boolean needsCheckpoint = replica != null && !state.isLoading() && !checkpoints.isIdle();
         if (delayMillis <= 0 || outputCount != initialOutputCount || needsCheckpoint) {
             fail(new IllegalStateException("group " + groupId + " sleeps with tickDelayMillis=" + delayMillis
@@ -534,7 +588,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         if (statusChanged) {
             statusChanged = false;
             publishStatus();
-            if (report != null && !isRecovering() && report.primary().equals(context.nodeName())) {
+            if (isPrimary()) {
                 state.startLoader();
             }
         }
@@ -677,7 +731,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     @Override
     public boolean isQuorumReachable() {
-        return listReachablePeers().size() >= getMembers().size() / 2;
+        return peers.areAllReachable()
+                || listReachablePeers().size() >= getMembers().size() / 2;
     }
 
     @Override
@@ -749,6 +804,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public void scheduleLoaderSlice(Runnable slice) {
+        resources.loads().scheduleSlice(state, slice);
+    }
+
+    @Override
     public boolean isDeleted() {
         return deleted;
     }
@@ -791,6 +851,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public ReadLeaseSetting getReadLeaseSetting() {
+        return new LoggedReadLease(state);
+    }
+
+    @Override
     public void onMessageCreated(Message message) {
         if (message instanceof Message.NewState || message instanceof Message.Prepare) {
             reportOutput();
@@ -801,19 +866,23 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     @Override
     public void send(String node, Envelope envelope) {
-        contacts.add(node);
         outputCount++;
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }
 
     @Override
     public boolean isReachable(String node) {
-        return peers.isReachableInGroup(node, getMembers());
+        return peers.areAllReachable() || peers.isReachableInGroup(node, getMembers());
     }
 
     @Override
-    public boolean hasSlowDisk(String node) {
-        return peers.hasSlowDisk(node);
+    public boolean isLate(String node) {
+        return owner.getLinkRounds(node).isLate();
+    }
+
+    @Override
+    public boolean isSlowNode(String node) {
+        return peers.isSlowNode(node);
     }
 
     @Override
@@ -829,6 +898,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     @Override
     public boolean shouldRedirectClients(String primary) {
         return peers.shouldRedirectClients(context.nodeName(), primary, getMembers());
+    }
+
+    @Override
+    public List<String> listSickBackups(String primary) {
+        return peers.listSickBackups(context.nodeName(), primary, getMembers());
     }
 
     @Override
@@ -888,7 +962,13 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public void onCrashVectorChanged() {
+        requests.getSharedReads().onReplicaChanged();
+    }
+
+    @Override
     public void onServingChanged(boolean nowServing) {
+        requests.getSharedReads().onReplicaChanged();
         statusChanged = true;
         requestFlush();
         state.setReplicaServing(nowServing);
@@ -901,6 +981,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     @Override
     public void onStatusChanged() {
+        requests.getSharedReads().onReplicaChanged();
         if (replica != null) {
             report = replica.getReport();
             resources.loads().updateState(state);

@@ -167,9 +167,9 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void setSlowDiskNodes(Set<String> nodes) {
+    public void setSlowNodes(Set<String> nodes) {
         for (ReplicaLoop replicaLoop : replicaLoops) {
-            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setSlowDiskNodes(nodes));
+            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setSlowNodes(nodes));
         }
     }
 
@@ -203,6 +203,16 @@ public final class LocalDataPlane implements DataPlane {
     @Override
     public long getLoopStallNanos() {
         return replicaLoops.stream().mapToLong(ReplicaLoop::getStallNanos).max().orElseThrow();
+    }
+
+    @Override
+    public <T> List<T> sampleLoops(LoopSampleFactory<T> factory) {
+        return replicaLoops.stream()
+                .map(replicaLoop -> factory.createSample(
+                        replicaLoop.getDelayNanos(),
+                        replicaLoop.getLoop().getCpuNanos(),
+                        replicaLoop.getLoop().getStartedTaskCount()))
+                .toList();
     }
 
     @Override

@@ -9,7 +9,11 @@ import java.util.Set;
 final class PeerHealth {
     private final Set<String> unreachableNodes = new HashSet<>();
     private HealthVerdicts verdicts = HealthVerdicts.NONE;
-    private Set<String> slowDiskNodes = Set.of();
+    private Set<String> slowNodes = Set.of();
+
+    boolean areAllReachable() {
+        return unreachableNodes.isEmpty();
+    }
 
     boolean isReachable(String node) {
         return !unreachableNodes.contains(node);
@@ -20,12 +24,12 @@ final class PeerHealth {
         return reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node);
     }
 
-    boolean hasSlowDisk(String node) {
-        return slowDiskNodes.contains(node);
+    boolean isSlowNode(String node) {
+        return slowNodes.contains(node);
     }
 
-    void setSlowDiskNodes(Set<String> nodes) {
-        slowDiskNodes = nodes;
+    void setSlowNodes(Set<String> nodes) {
+        slowNodes = nodes;
     }
 
     boolean isImpaired(String node) {
@@ -57,6 +61,18 @@ final class PeerHealth {
                 && hasHealthyQuorum(primary, members);
     }
 
+    /** Returns the backups other than {@code self} that clients should leave. A starved one cannot tell them so in time. */
+    List<String> listSickBackups(String self, String primary, List<String> members) {
+        if (!verdicts.hasFault() && slowNodes.isEmpty()) {
+            return List.of();
+        }
+        return members.stream()
+                .filter(member -> !member.equals(self) && !member.equals(primary))
+                .filter(member -> shouldRedirectClients(member, primary, members)
+                        || (isSlowNode(member) && !isReachableInGroup(member, members)))
+                .toList();
+    }
+
     /** Returns true if {@code node} is healthy, and has sound links to enough healthy members for a quorum. */
     private boolean hasHealthyQuorum(String node, List<String> members) {
         long healthyCount = members.stream()
@@ -69,14 +85,14 @@ final class PeerHealth {
         return isReachable(node) && !verdicts.sickNodes().contains(node);
     }
 
-    /** A member with a slow disk counts as reachable unless a quorum has fast disks: a view change would only add syncs. */
+    /** A member with a slow disk or starved loops counts as reachable unless a quorum is fast: a view change would only add work. */
     boolean isReachableInGroup(String node, List<String> members) {
-        return isReachable(node) || (hasSlowDisk(node) && !hasFastQuorum(members));
+        return isReachable(node) || (isSlowNode(node) && !hasFastQuorum(members));
     }
 
     private boolean hasFastQuorum(List<String> members) {
         long fastCount = members.stream()
-                .filter(member -> isReachable(member) && !hasSlowDisk(member))
+                .filter(member -> isReachable(member) && !isSlowNode(member))
                 .count();
         return fastCount > members.size() / 2;
     }

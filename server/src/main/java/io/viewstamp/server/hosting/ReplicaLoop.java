@@ -10,6 +10,7 @@ import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.GroupCaller;
+import io.viewstamp.server.admission.IterationBudget;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
@@ -22,6 +23,9 @@ import io.viewstamp.server.replica.CheckpointSlots;
 import io.viewstamp.server.replica.DownloadScheduler;
 import io.viewstamp.server.replica.DurabilityQueue;
 import io.viewstamp.server.replica.LoadScheduler;
+import io.viewstamp.server.serving.BackupVersion;
+import io.viewstamp.server.serving.LinkRounds;
+import io.viewstamp.server.serving.SharedReads;
 import io.viewstamp.server.serving.TickClock;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
@@ -35,8 +39,10 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +64,7 @@ public final class ReplicaLoop implements GroupOwner {
     private final HostingContext context;
     private final DurabilityQueue durability;
     private final RequestLimit requestLimit;
+    private final IterationBudget iterationBudget;
     private final DeliveryWindow deliveryWindow;
 
     private final PeerHealth peers = new PeerHealth();
@@ -68,6 +75,7 @@ public final class ReplicaLoop implements GroupOwner {
     private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
 
     private final RouteNotifier routeNotifier = new RouteNotifier();
+    private final Map<String, LinkRounds> linkRounds = new LinkedHashMap<>();
     private final StallMeter stallMeter = new StallMeter();
     private final GroupNotifier notifier = new GroupNotifier();
     private final Set<HostedGroup> renewingGroups = new LinkedHashSet<>();
@@ -89,6 +97,7 @@ public final class ReplicaLoop implements GroupOwner {
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
+        this.iterationBudget = new IterationBudget(loop, context.options().maxOpenRequests());
         this.deliveryWindow = new DeliveryWindow(loop, context.transport().getReplicaLoops());
 
         CheckpointResources checkpoints = new CheckpointResources(
@@ -105,7 +114,7 @@ public final class ReplicaLoop implements GroupOwner {
                 peers,
                 new TickScheduler(),
                 new TickClock(loop.getNanoTime()),
-                new LoadScheduler(),
+                new LoadScheduler(loop),
                 new MemberNodes());
         scheduleWatchdog();
     }
@@ -124,6 +133,10 @@ public final class ReplicaLoop implements GroupOwner {
         return requestLimit;
     }
 
+    public IterationBudget getIterationBudget() {
+        return iterationBudget;
+    }
+
     @Override
     public DeliveryWindow getDeliveryWindow() {
         return deliveryWindow;
@@ -132,6 +145,32 @@ public final class ReplicaLoop implements GroupOwner {
     @Override
     public RouteNotifier getRouteNotifier() {
         return routeNotifier;
+    }
+
+    @Override
+    public BackupVersion getBackupVersion() {
+        return context.backupVersion();
+    }
+
+    @Override
+    public LinkRounds getLinkRounds(String peer) {
+        LinkRounds rounds = linkRounds.get(peer);
+        if (rounds == null) {
+            rounds = new LinkRounds(context.transport(), loop, context.backupVersion(), peer);
+            linkRounds.put(peer, rounds);
+        }
+        return rounds;
+    }
+
+    @Override
+    public boolean isSuspended(long groupId) {
+        return context.routes().findSuspension(groupId) != null;
+    }
+
+    /** See {@link SharedReads#createOffer}. */
+    public SharedReads.@Nullable Offer createReadOffer(long groupId) {
+        HostedGroup group = groups.get(groupId);
+        return group == null ? null : group.getRequests().getSharedReads().createOffer();
     }
 
     /** Does nothing before the reports for the control plane's start have been taken, as those supersede it. */
@@ -279,14 +318,18 @@ public final class ReplicaLoop implements GroupOwner {
     }
 
     private void tick() {
-        if (groups.isEmpty()) {
+        long nowNanos = loop.getNanoTime();
+        List.copyOf(linkRounds.values()).forEach(rounds -> rounds.checkTimeout(nowNanos));
+        if (groups.isEmpty() && linkRounds.values().stream().allMatch(LinkRounds::isIdle)) {
             ticking = false;
+            requestLimit.reset();
             context.ledger().setStorageQueueBytes(0);
             return;
         }
         lastTickDelayNanos = loop.getNanoTime() - nextTickNanos;
         context.renewalBacklog().recordLoopDelay(lastTickDelayNanos, loop.getNanoTime());
         routeNotifier.sendNextNotices();
+        requestLimit.tick(lastTickDelayNanos);
         scheduleTick();
         long storageQueueBytes = context.storage().getPendingBytes();
         context.ledger().setStorageQueueBytes(storageQueueBytes);
@@ -335,7 +378,7 @@ public final class ReplicaLoop implements GroupOwner {
     /** Keeps the connections between all members open, so that a view change does not begin with a handshake. */
     private void keepMembersConnected() {
         for (String node : resources.memberNodes().getNodes()) {
-            if (!node.equals(context.nodeName()) && (peers.isReachable(node) || peers.hasSlowDisk(node))) {
+            if (!node.equals(context.nodeName()) && (peers.isReachable(node) || peers.isSlowNode(node))) {
                 context.transport().keepConnected(loop, node);
             }
         }
@@ -382,8 +425,8 @@ public final class ReplicaLoop implements GroupOwner {
         return storageBacklogged;
     }
 
-    void setSlowDiskNodes(Set<String> nodes) {
-        peers.setSlowDiskNodes(nodes);
+    void setSlowNodes(Set<String> nodes) {
+        peers.setSlowNodes(nodes);
         notifier.notifyGroups(groups.values(), GroupNotifier.REACHABILITY_CHANGE);
     }
 
@@ -420,7 +463,9 @@ public final class ReplicaLoop implements GroupOwner {
 
     public void onServingMessage(String sender, long groupId, ServingMessage message) {
         HostedGroup group = groups.get(groupId);
-        if (group != null) {
+        if (message.hasLinkRound()) {
+            getLinkRounds(sender).onMessage(message.getLinkRound());
+        } else if (group != null) {
             group.onServingMessage(sender, message);
         }
     }

@@ -43,6 +43,7 @@ final class StateResidency {
     private long nextNoticeNanos;
     private long nextLoadNanos;
     private boolean wasAvailable = true;
+    private boolean isStalled;
     private long unavailableSinceNanos;
 
     StateResidency(
@@ -65,7 +66,7 @@ final class StateResidency {
         boolean isAvailable = report.status() == ReplicaStatus.NORMAL && group.isQuorumReachable();
         unavailableSinceNanos = wasAvailable ? nowNanos : unavailableSinceNanos;
         wasAvailable = isAvailable;
-        boolean isStalled = !isAvailable && nowNanos - unavailableSinceNanos >= UNAVAILABLE_TIMEOUT_NANOS;
+        isStalled = !isAvailable && nowNanos - unavailableSinceNanos >= UNAVAILABLE_TIMEOUT_NANOS;
         memory.setGroupUnavailable(isStalled && !group.isQuorumReachable());
         memory.updateAccount();
         noticeNanosByMember.values().removeIf(nanos -> nowNanos - nanos >= NOTICE_LIFETIME_NANOS);
@@ -79,10 +80,11 @@ final class StateResidency {
         }
     }
 
+    /** An unavailable group needs ticks until its timeout, at which it releases the unused part of its allocation. */
     boolean isIdle() {
         return !state.isUnloaded()
                 && noticeNanosByMember.isEmpty()
-                && (wasAvailable || memory.getUsage().historyBytes() < MemoryLedger.GRANULARITY_BYTES);
+                && (wasAvailable || (isStalled && memory.getUsage().historyBytes() < MemoryLedger.GRANULARITY_BYTES));
     }
 
     /** Only a logged compaction frees history, and a group without a quorum serves nothing from its state. */

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
  *
  * <p>The interval also grows while the loop often waits for a core. On such a machine the scheduler
  * gives every runnable loop the same share, so loops that run small batches starve those that need more than that.
+ * Callers that wait for each response send no larger batches after a longer sleep, only fewer. So that interval shrinks
+ * whenever the rate of frames has fallen by half since it began.
  */
 final class LoopPacer {
     private static final long MIN_FRAMES_PER_SECOND = 15_000;
@@ -37,6 +39,9 @@ final class LoopPacer {
     /** After this much input, as in a state transfer, a sleep would only leave full socket buffers waiting. */
     private static final long LARGE_BATCH_BYTES = 128 * 1024;
 
+    /** A client gets one read of at most 64 KiB per iteration. TLS can withhold the last 16 KiB, as an incomplete record. */
+    private static final int FULL_READ_BYTES = 44 * 1024;
+
     private static final FastThreadLocal<LoopPacer> CURRENT = new FastThreadLocal<>() {
         @Override
         protected LoopPacer initialValue() {
@@ -52,8 +57,13 @@ final class LoopPacer {
     private long contentionFrameCount;
     private SchedulerStatistics lastStatistics = SchedulerStatistics.ZERO;
     private long contentionIntervalNanos;
+
+    /** The highest rate of a window since the last one without a contention interval. */
+    private long peakFramesPerSecond;
+
     private long iterationStartNanos;
     private long iterationInputBytes;
+    private boolean hasUnreadInput;
 
     LoopPacer(long nowNanos, Supplier<SchedulerStatistics> statisticsReader) {
         this.statisticsReader = statisticsReader;
@@ -70,6 +80,11 @@ final class LoopPacer {
         iterationInputBytes += byteCount;
         frameCount += newFrameCount;
         contentionFrameCount += newFrameCount;
+    }
+
+    /** Reports the bytes that one connection has delivered in this iteration. */
+    void finishRead(int byteCount) {
+        hasUnreadInput |= byteCount >= FULL_READ_BYTES;
     }
 
     /** Called after an iteration's output has been written, so the sleep delays only new input. */
@@ -89,27 +104,34 @@ final class LoopPacer {
             frameCount = 0;
         }
         if (nowNanos - contentionWindowStartNanos >= CONTENTION_WINDOW_NANOS) {
-            contentionIntervalNanos =
-                    contentionFrameCount < MIN_CONTENDED_FRAMES_PER_WINDOW ? 0 : computeContentionIntervalNanos();
+            long framesPerSecond =
+                    TimeUnit.SECONDS.toNanos(contentionFrameCount) / (nowNanos - contentionWindowStartNanos);
+            peakFramesPerSecond = Math.max(framesPerSecond, contentionIntervalNanos == 0 ? 0 : peakFramesPerSecond);
+            contentionIntervalNanos = contentionFrameCount < MIN_CONTENDED_FRAMES_PER_WINDOW
+                    ? 0
+                    : computeContentionIntervalNanos(framesPerSecond);
             contentionWindowStartNanos = nowNanos;
             contentionFrameCount = 0;
         }
-        long intervalNanos =
-                Math.max(rateIntervalNanos, iterationInputBytes < LARGE_BATCH_BYTES ? contentionIntervalNanos : 0);
+        hasUnreadInput |= iterationInputBytes >= LARGE_BATCH_BYTES;
+        long intervalNanos = Math.max(rateIntervalNanos, hasUnreadInput ? 0 : contentionIntervalNanos);
         iterationInputBytes = 0;
+        hasUnreadInput = false;
         long remainingNanos = Math.min(intervalNanos, iterationStartNanos + intervalNanos - nowNanos);
         long sleepNanos = remainingNanos < MIN_SLEEP_NANOS ? 0 : remainingNanos;
         iterationStartNanos = nowNanos + sleepNanos;
         return sleepNanos;
     }
 
-    private long computeContentionIntervalNanos() {
+    private long computeContentionIntervalNanos(long framesPerSecond) {
         SchedulerStatistics statistics = statisticsReader.get();
         long runningNanos = statistics.runningNanos() - lastStatistics.runningNanos();
         long waitingNanos = statistics.waitingNanos() - lastStatistics.waitingNanos();
         lastStatistics = statistics;
         long stepNanos = 0;
-        if (waitingNanos > SEVERE_WAIT_RATIO * runningNanos) {
+        if (framesPerSecond < peakFramesPerSecond / 2) {
+            stepNanos = -CONTENTION_STEP_NANOS - contentionIntervalNanos / 4;
+        } else if (waitingNanos > SEVERE_WAIT_RATIO * runningNanos) {
             stepNanos = CONTENTION_STEP_NANOS + contentionIntervalNanos / 2;
         } else if (waitingNanos > HIGH_WAIT_RATIO * runningNanos) {
             stepNanos = CONTENTION_STEP_NANOS;

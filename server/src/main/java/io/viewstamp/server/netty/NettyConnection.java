@@ -38,7 +38,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final FrameDecoder decoder;
     private @Nullable ByteBuf output;
     private int expectedOutputBytes = MIN_OUTPUT_BYTES;
-    private boolean hasReadPlaintext;
+
+    /** The plaintext since the last {@link #channelReadComplete}. */
+    private int readBytes;
+
     private boolean opened;
     private boolean closed;
     private String closeDetail = "closed by the other end";
@@ -62,7 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        hasReadPlaintext = true;
+        readBytes += input.readableBytes();
         try {
             byte[] buffer = READ_BUFFER.get();
             while (input.isReadable()) {
@@ -78,14 +81,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** TLS passes on only complete records, each of which can take seconds on a slow link. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (!hasReadPlaintext
+        if (readBytes == 0
                 && opened
                 && !closed
                 && inputDuringMove == null
                 && channel.pipeline().get(SslHandler.class) != null) {
             handler.onPartialFrame();
         }
-        hasReadPlaintext = false;
+        LoopPacer.getCurrent().finishRead(readBytes);
+        readBytes = 0;
         context.fireChannelReadComplete();
     }
 

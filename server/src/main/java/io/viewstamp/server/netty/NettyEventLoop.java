@@ -2,6 +2,7 @@ package io.viewstamp.server.netty;
 
 import io.netty.channel.SingleThreadEventLoop;
 import io.viewstamp.server.runtime.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
@@ -9,7 +10,10 @@ import java.util.concurrent.TimeUnit;
 record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
     @Override
     public long getCpuNanos() {
-        return SchedulerStatistics.readForCurrentThread().runningNanos();
+        return Math.max(
+                0,
+                ManagementFactory.getThreadMXBean()
+                        .getThreadCpuTime(executor.threadProperties().id()));
     }
 
     @Override

@@ -100,6 +100,15 @@ final class NettyNetwork implements Network {
         };
     }
 
+    @Override
+    public boolean trySetClientHandshakesPaused(boolean paused) {
+        if (security == null) {
+            return false;
+        }
+        security.setClientHandshakesPaused(paused);
+        return true;
+    }
+
     private void initializeChannel(Channel channel, ConnectionHandler handler, boolean inbound) {
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);

@@ -1,5 +1,6 @@
 package io.viewstamp.server.replica;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.server.budget.DiskReservations;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The checkpoint files of one group, and when to write one. A checkpoint is due when the log is about as large as the
  * previous checkpoint, which bounds both the write amplification and the log in memory by the size of the state.
+ * Fast writes to a small state get fewer checkpoints. See journal/experiments/native-clients.md.
  */
 public final class GroupCheckpoints implements Checkpoints {
     /** A rewrite unpacks the log on the event loop. */
@@ -35,6 +37,14 @@ public final class GroupCheckpoints implements Checkpoints {
 
     /** The same in heap, for shards and sessions, which take long to write and load although their encoding is short. */
     private static final int STATE_BYTES_PER_RECORD = 16;
+
+    /** Under fast writes, the checkpoints of a group take at most this rate until its log has {@link #MAX_DEFERRED_LOG_BYTES}. */
+    private static final long MAX_CHECKPOINT_BYTES_PER_SECOND = 32L * 1024 * 1024;
+
+    /** The WAL recycles this much of its segments. It would have to prewrite further ones, which costs as much as checkpoints. */
+    private static final long MAX_DEFERRED_LOG_BYTES = 64L * 1024 * 1024;
+
+    private static final long MAX_DEFERRAL_MILLIS = 1000;
 
     /** Between the checkpoints that an unloaded member asks for. */
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -109,6 +119,9 @@ public final class GroupCheckpoints implements Checkpoints {
     /** Starts a checkpoint or rewrites the group's records, if either is due. */
     public void checkpointIfDue(Replica replica, GroupService service) {
         isIdle = false;
+        if (service.getFeatureLevel() >= FeatureLevel.INHERITED_WAL_RUNS) {
+            shared.storage().enableInheritance();
+        }
         memory.setLacksDiskSpace(!writing && !disk.canStoreFile(estimateFileBytes(replica)));
         if (writing || isSnapshotBlocked || service.equals(awaitedService)) {
             return;
@@ -125,7 +138,8 @@ public final class GroupCheckpoints implements Checkpoints {
                         || shortensReplay(service))
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
         isIdle = !isNeeded && !log.isRewriteRequested();
-        boolean due = isNeeded && disk.canReserve(estimateFileBytes(replica), hasObsoleteFiles());
+        boolean due =
+                isNeeded && !isDeferred(replica) && disk.canReserve(estimateFileBytes(replica), hasObsoleteFiles());
         awaitedService = due ? service : null;
         if (due) {
             long opNumber = replica.getCommitNumber();
@@ -154,12 +168,27 @@ public final class GroupCheckpoints implements Checkpoints {
         return isIdle && !log.isRewriteRequested();
     }
 
+    /** Returns true if a checkpoint would follow the last one too soon, and neither a member nor a resource needs it. */
+    private boolean isDeferred(Replica replica) {
+        long intervalMillis =
+                Math.min(MAX_DEFERRAL_MILLIS, getCheckpointBytes() * 1000 / MAX_CHECKPOINT_BYTES_PER_SECOND);
+        return loop.getNanoTime() - snapshotNanos < TimeUnit.MILLISECONDS.toNanos(intervalMillis)
+                && replica.getLogBytesSinceCheckpoint() < MAX_DEFERRED_LOG_BYTES
+                && !isCheckpointRequested
+                && !log.isRewriteRequested()
+                && !exceedsLogLimit(replica);
+    }
+
+    private boolean exceedsLogLimit(Replica replica) {
+        return memory.getObsoleteBytes() + replica.getLogBytesSinceCheckpoint()
+                >= ledger.getLogLimits().checkpointBytes();
+    }
+
     /** Returns true if most of the state has been deleted, or if this node needs the memory. */
     private boolean freesMemory(Replica replica, long minLogBytes) {
-        long obsoleteBytes = memory.getObsoleteBytes();
-        return obsoleteBytes + replica.getLogBytesSinceCheckpoint()
-                        >= ledger.getLogLimits().checkpointBytes()
-                || obsoleteBytes > Math.max(minLogBytes, memory.getUsage().getSnapshotBytes());
+        return exceedsLogLimit(replica)
+                || memory.getObsoleteBytes()
+                        > Math.max(minLogBytes, memory.getUsage().getSnapshotBytes());
     }
 
     /** An unloaded member needs a later checkpoint. It repeats its request. */

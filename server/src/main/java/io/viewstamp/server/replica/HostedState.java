@@ -204,6 +204,10 @@ public final class HostedState {
         return runner.isRecovering() && !runner.isDeleted();
     }
 
+    boolean isPrimary() {
+        return runner.isPrimary();
+    }
+
     public void startLoader() {
         if (loader != null && !loader.isStarted() && !isUnloaded()) {
             loader.start(storage, blockingExecutor);

@@ -11,6 +11,9 @@ public interface ReplicaRunner {
 
     boolean isRecovering();
 
+    /** Returns true for the primary of the current view, also before that view has started. */
+    boolean isPrimary();
+
     boolean hasLostState();
 
     /** Requires a running replica, and a caller that is already inside {@link #callReplica}. */
@@ -33,6 +36,9 @@ public interface ReplicaRunner {
 
     /** The state has got, started or lost a {@link StateLoader}. */
     void onLoaderChanged();
+
+    /** See {@link LoadScheduler#scheduleSlice}. */
+    void scheduleLoaderSlice(Runnable slice);
 
     boolean isDeleted();
 }

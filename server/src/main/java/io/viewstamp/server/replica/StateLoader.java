@@ -191,7 +191,7 @@ final class StateLoader {
         while (executedOpNumber < replica.getCommitNumber()) {
             if (remainingBytes <= 0
                     || (remainingBytes < SLICE_BYTES && loop.getNanoTime() - startNanos >= SLICE_NANOS)) {
-                loop.runInNextIteration(() -> continueLoading(service));
+                runner.scheduleLoaderSlice(() -> continueLoading(service));
                 return;
             }
             byte[] command = suspendedCommand != null ? suspendedCommand : replica.findCommand(executedOpNumber + 1);

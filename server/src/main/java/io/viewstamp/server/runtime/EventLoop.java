@@ -7,7 +7,7 @@ public interface EventLoop extends Executor {
     /** Runs {@code task} on this loop after the delay. May be called from any thread. */
     void schedule(long delayNanos, Runnable task);
 
-    /** Returns the CPU time that this loop has used, or 0 if that is unknown. Called on this loop only. */
+    /** Returns the CPU time that this loop has used, or 0 if that is unknown. May be called from any thread. */
     default long getCpuNanos() {
         return 0;
     }

@@ -24,6 +24,14 @@ public interface Network {
         connect(loop, address, handler);
     }
 
+    /**
+     * While {@code paused}, accepted connections of clients wait for their TLS handshake. Returns false if the network
+     * has no TLS, and the call therefore has no effect. Any thread may call it.
+     */
+    default boolean trySetClientHandshakesPaused(boolean paused) {
+        return false;
+    }
+
     /** An open port. */
     interface Listener {
         /** Refuses further connections, and leaves the accepted ones open. Called on the control loop. */

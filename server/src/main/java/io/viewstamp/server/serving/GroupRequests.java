@@ -17,10 +17,10 @@ import io.viewstamp.server.admission.RequestQueue;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.capacity.WriteGate;
+import io.viewstamp.server.transport.ListProgress;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
-import io.viewstamp.statemachine.HistoryPins;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.HashMap;
@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,16 +54,23 @@ public final class GroupRequests implements CallerListener {
     private final RequestQueue priorityRequests;
     private final RequestQueue reads;
     private final RequestQueue writes;
+    private final RateLimits rateLimits;
     private final RefusedWrites refusedWrites = new RefusedWrites();
     private final RequestLimit.GroupShare limit;
     private final RequestForwarder forwarder;
     private final BackupReports reports;
+    private final SharedReads sharedReads;
+    private final Consumer<ServingMessage.Builder> peerSender = this::sendToReachablePeers;
+    private final Consumer<GroupService> reportSender = this::sendReports;
 
     /** Of the latest view in which this replica was normal. */
     private @Nullable Response routeNotice;
 
     /** Of that same view. */
     private @Nullable ReplicaReport normalReport;
+
+    /** False only if all queues are empty. Spares each message of the group a look at them. */
+    private boolean mayHaveParkedRequests;
 
     private boolean redirecting;
     private boolean awaitingPrimary;
@@ -76,6 +85,7 @@ public final class GroupRequests implements CallerListener {
             WriteGate gate,
             ResourceBudget buffers,
             RenewalBacklog renewalBacklog,
+            LongPredicate isNodeShared,
             NodeOptions options) {
         this.replica = replica;
         this.servingLoop = servingLoop;
@@ -85,12 +95,18 @@ public final class GroupRequests implements CallerListener {
         this.loop = servingLoop.getLoop();
         this.spreadConnectionCount = options.spreadConnectionCount();
         this.maxParkNanos = TimeUnit.MILLISECONDS.toNanos(options.maxParkMillis());
-        this.priorityRequests = new RequestQueue(loop, this::tryDispatch);
-        this.reads = new RequestQueue(loop, this::tryDispatch);
-        this.writes = new RequestQueue(loop, this::tryDispatch);
+        this.priorityRequests = new RequestQueue(loop, this::tryDispatch, this::describeBlockingCause);
+        this.reads = new RequestQueue(loop, this::tryDispatch, this::describeBlockingCause);
+        this.writes = new RequestQueue(loop, this::tryDispatch, this::describeBlockingCause, isNodeShared);
+        this.rateLimits = new RateLimits(loop::getNanoTime, this::enqueueRequest);
         this.limit = servingLoop.getRequestLimit().createGroupShare();
         this.forwarder = new RequestForwarder(loop, channel, replica::getRoute);
         this.reports = new BackupReports(loop::getNanoTime, renewalBacklog);
+        this.sharedReads = new SharedReads(replica, servingLoop, channel, this);
+    }
+
+    public SharedReads getSharedReads() {
+        return sharedReads;
     }
 
     public GroupCaller createCaller(RequestSource source) {
@@ -117,18 +133,24 @@ public final class GroupRequests implements CallerListener {
             requestCount += request instanceof GetBatch batch ? batch.getSize() : 1;
 
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
-            if (opened != null && !(mayOvertake(request) && writes.tryOvertake(opened))) {
-                (request.getBodyCase() == Request.BodyCase.WRITE
-                                ? writes
-                                : GroupService.hasPriority(request) ? priorityRequests : reads)
-                        .add(opened);
+            if (opened != null && !rateLimits.tryThrottle(opened, replica)) {
+                enqueueRequest(opened);
             }
+        }
+    }
+
+    private void enqueueRequest(OpenRequest open) {
+        boolean isWrite = open.request.getBodyCase() == Request.BodyCase.WRITE;
+        RequestQueue queue = isWrite ? writes : GroupService.hasPriority(open.request) ? priorityRequests : reads;
+        if (!(isWrite && mayOvertake(open.request) && queue.tryOvertake(open))) {
+            queue.add(open);
+            mayHaveParkedRequests |= !queue.isEmpty();
         }
     }
 
     /** Returns true for a write other than a put, which follows no pending write of its client. */
     private static boolean mayOvertake(ClientRequest request) {
-        if (request.getBodyCase() != Request.BodyCase.WRITE || request instanceof ClientRequest.Put) {
+        if (request instanceof ClientRequest.Put) {
             return false;
         }
         Write write = request.toMessage().getWrite();
@@ -153,8 +175,17 @@ public final class GroupRequests implements CallerListener {
             case PINNED_REVISION ->
                 replica.callLoadedService(service -> service.getHistoryPins()
                         .setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS));
+            case LIST_PROGRESS ->
+                replica.callLoadedService(service -> service.getHistoryPins()
+                        .getContinuedLists()
+                        .addPage(
+                                message.getListProgress().getRevision(),
+                                message.getListProgress().getHasMore()));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
-            case RESERVATION_REQUEST, RESERVATION_RESPONSE, UNLOADED_NOTICE, LINK_PROBE, BODY_NOT_SET -> {}
+            case ADMITTED_READ_COUNT -> rateLimits.chargePeerReads(message.getAdmittedReadCount());
+            case GET_BACKUP_STATE -> sharedReads.onStateRequested(sender);
+            case BACKUP_STATE -> sharedReads.onBackupState(sender, message.getBackupState());
+            case RESERVATION_REQUEST, RESERVATION_RESPONSE, UNLOADED_NOTICE, LINK_PROBE, LINK_ROUND, BODY_NOT_SET -> {}
         }
     }
 
@@ -199,6 +230,12 @@ public final class GroupRequests implements CallerListener {
         return true;
     }
 
+    private String describeBlockingCause() {
+        return replica.isServing()
+                ? gate.describeDelay()
+                : "the request waits for a primary of group " + channel.getGroupId();
+    }
+
     private boolean tryDispatchWrite(OpenRequest open, boolean mayWait) {
         if (!refusedWrites.followsRefusedWrite(open.request)) {
             if (replica.isAcceptingWrites() && replica.tryHandleRequest(open.request, open.caller)) {
@@ -232,8 +269,17 @@ public final class GroupRequests implements CallerListener {
                 && open.caller.tryRedirect();
     }
 
+    /** Makes the clients leave the sick members. */
+    public void onPeerHealthChanged() {
+        Route route = routeNotice == null ? null : routeNotice.getRouteChange();
+        if (route != null && !route.getSickNodesList().equals(replica.listSickBackups(route.getPrimary()))) {
+            publishRoute(route);
+        }
+        redirectStreamsIfSick();
+    }
+
     /** Ends the streams once when this backup becomes sick, so that their clients reopen them on another member. */
-    public void redirectStreamsIfSick() {
+    private void redirectStreamsIfSick() {
         String primary = replica.findPrimaryForForwarding();
         boolean wasRedirecting = redirecting;
         redirecting = primary != null && replica.shouldRedirectClients(primary);
@@ -263,8 +309,22 @@ public final class GroupRequests implements CallerListener {
         return requestCount;
     }
 
+    /** Counts a get that has bypassed {@link #onRequest}. */
+    void countSharedGet() {
+        replica.wake();
+        requestCount++;
+    }
+
+    /** Returns true if a read must take its turn, behind other reads or under a rate limit. */
+    boolean mayDelayReads() {
+        return (mayHaveParkedRequests && !reads.isEmpty()) || rateLimits.limitsReads();
+    }
+
     public boolean hasParkedRequests() {
-        return !(priorityRequests.isEmpty() && reads.isEmpty() && writes.isEmpty());
+        if (mayHaveParkedRequests) {
+            mayHaveParkedRequests = !(priorityRequests.isEmpty() && reads.isEmpty() && writes.isEmpty());
+        }
+        return mayHaveParkedRequests;
     }
 
     public boolean hasCallers() {
@@ -275,9 +335,11 @@ public final class GroupRequests implements CallerListener {
     public void resume() {
         // The wait counts from the loss of the primary, and not from the first request after it.
         var _ = isPrimaryExpected();
-        priorityRequests.drain();
-        reads.drain();
-        writes.drain();
+        if (mayHaveParkedRequests) {
+            priorityRequests.drain();
+            reads.drain();
+            writes.drain();
+        }
     }
 
     /** The epoch, the view or the status of the replica has changed. */
@@ -298,7 +360,10 @@ public final class GroupRequests implements CallerListener {
 
     private void publishRoute(Route route) {
         Response notice = Response.newBuilder()
-                .setRouteChange(route.toBuilder().setSpreadClients(shouldSpreadClients()))
+                .setRouteChange(route.toBuilder()
+                        .setSpreadClients(shouldSpreadClients())
+                        .clearSickNodes()
+                        .addAllSickNodes(replica.listSickBackups(route.getPrimary())))
                 .build();
         if (!Objects.equals(notice, routeNotice)) {
             routeNotice = notice;
@@ -323,17 +388,32 @@ public final class GroupRequests implements CallerListener {
         if (writes.isEmpty()) {
             refusedWrites.clear();
         }
+        tickRateLimits();
         if (forwarder.checkTimeout()) {
             replica.probePrimary();
         }
         if (!callers.isEmpty()) {
-            replica.callLoadedService(service -> sendReports(service.getHistoryPins()));
+            replica.callLoadedService(reportSender);
+        }
+    }
+
+    /** A tick follows each executed entry, so a changed limit applies within one interval. */
+    private void tickRateLimits() {
+        replica.callLoadedService(service -> rateLimits.setConfiguration(service.getConfiguration()));
+        long readCount = rateLimits.tick();
+        if (readCount > 0) {
+            for (String node : replica.listReachablePeers()) {
+                channel.sendMessage(node, ServingMessage.newBuilder().setAdmittedReadCount(readCount));
+            }
         }
     }
 
     /** Returns true if {@link #tick} has no effect until a request arrives or a backlog of renewals begins. */
     public boolean isIdle() {
-        return !hasParkedRequests() && forwarder.isIdle() && (callers.isEmpty() || reports.isIdle());
+        return !hasParkedRequests()
+                && rateLimits.isIdle()
+                && forwarder.isIdle()
+                && (callers.isEmpty() || reports.isIdle());
     }
 
     /** Returns true if a backlog of renewals on this node would concern the group. */
@@ -341,19 +421,27 @@ public final class GroupRequests implements CallerListener {
         return reports.hasRecentRenewals();
     }
 
-    private void sendReports(HistoryPins pins) {
+    private void sendReports(GroupService service) {
         if (routeNotice != null && !routeNotice.getRouteChange().getSpreadClients() && shouldSpreadClients()) {
             publishRoute(routeNotice.getRouteChange());
         }
 
-        reports.sendPin(pins.getOldestLocalRevision(), report -> {
-            replica.listReachablePeers().forEach(node -> channel.sendMessage(node, report));
-        });
-        String primary = replica.findPrimaryForForwarding();
+        reports.sendPin(service.getHistoryPins().getOldestLocalRevision(), peerSender);
+        service.getHistoryPins()
+                .getContinuedLists()
+                .pollLocalPages()
+                .forEach((revision, hasMore) -> sendToReachablePeers(ServingMessage.newBuilder()
+                        .setListProgress(
+                                ListProgress.newBuilder().setRevision(revision).setHasMore(hasMore))));
+        String primary = reports.hasRecentRenewals() ? replica.findPrimaryForForwarding() : null;
         // A tick can precede the call of onStatusChanged for a new view.
         if (primary != null && normalReport != null && primary.equals(normalReport.primary())) {
             reports.sendBacklog(report -> channel.sendMessage(primary, report));
         }
+    }
+
+    private void sendToReachablePeers(ServingMessage.Builder message) {
+        replica.listReachablePeers().forEach(node -> channel.sendMessage(node, message));
     }
 
     public void releaseForwardedBuffers() {

@@ -24,6 +24,11 @@ public final class MemberChannel {
         return transport.getNodeName();
     }
 
+    /** Returns the feature level that both this node and {@code node} support. */
+    int getCommonLevel(String node) {
+        return Math.min(transport.getFeatureLevel(getNodeName()), transport.getFeatureLevel(node));
+    }
+
     void sendMessage(String node, ServingMessage.Builder message) {
         transport.sendServingMessage(loop, node, groupId, message.build());
     }

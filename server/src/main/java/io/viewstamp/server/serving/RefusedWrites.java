@@ -1,6 +1,6 @@
 package io.viewstamp.server.serving;
 
-import io.viewstamp.protocol.Write;
+import io.viewstamp.server.admission.WriteNumbers;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,23 +12,10 @@ import java.util.Map;
 final class RefusedWrites {
     private static final int MAX_CLIENT_COUNT = 16_384;
 
-    private record Numbers(long clientId, long requestNumber, long lowestPendingNumber) {}
-
     private final Map<Long, Long> requestNumbersByClientId = new HashMap<>(0);
 
-    private static Numbers getNumbers(ClientRequest request) {
-        if (request instanceof ClientRequest.Put put) {
-            return new Numbers(
-                    put.write().clientId(),
-                    put.write().requestNumber(),
-                    put.write().lowestPendingNumber());
-        }
-        Write write = request.toMessage().getWrite();
-        return new Numbers(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
-    }
-
     void addWrite(ClientRequest request) {
-        Numbers numbers = getNumbers(request);
+        WriteNumbers numbers = WriteNumbers.of(request);
         if (numbers.clientId() != 0 && requestNumbersByClientId.size() < MAX_CLIENT_COUNT) {
             requestNumbersByClientId.put(numbers.clientId(), numbers.requestNumber());
         }
@@ -39,7 +26,7 @@ final class RefusedWrites {
         if (requestNumbersByClientId.isEmpty()) {
             return false;
         }
-        Numbers numbers = getNumbers(request);
+        WriteNumbers numbers = WriteNumbers.of(request);
         return requestNumbersByClientId.computeIfPresent(
                         numbers.clientId(),
                         (_, refused) -> numbers.lowestPendingNumber() <= refused && refused < numbers.requestNumber()

@@ -17,6 +17,13 @@ public interface ServingLoop {
 
     RouteNotifier getRouteNotifier();
 
+    BackupVersion getBackupVersion();
+
+    LinkRounds getLinkRounds(String peer);
+
+    /** Returns true while the node refuses the clients of {@code groupId}. */
+    boolean isSuspended(long groupId);
+
     /** Returns the estimated time at which a request that is read now reached its socket. */
     long estimateArrivalNanos();
 

@@ -1,6 +1,7 @@
 package io.viewstamp.server.serving;
 
 import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.Replica;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
@@ -13,6 +14,15 @@ public interface ServingReplica {
     /** Returns true for a primary whose state is loaded. */
     boolean isServing();
 
+    boolean isRunning();
+
+    /** Requires {@link #isRunning}. Only for calls that execute no entry. */
+    Replica getReplica();
+
+    /** Is not null while {@link #isServing}. */
+    @Nullable
+    GroupService findService();
+
     boolean isAcceptingWrites();
 
     /** Returns true while this member expects to learn of a new primary, which may be itself. */
@@ -24,6 +34,9 @@ public interface ServingReplica {
 
     /** Returns true if this backup or its link to {@code primary} is sick, and the primary is healthy. */
     boolean shouldRedirectClients(String primary);
+
+    /** Returns the other backups of {@code primary} that clients should leave. */
+    List<String> listSickBackups(String primary);
 
     /** Returns true if this member and the other reachable ones form a quorum. */
     boolean isQuorumReachable();

@@ -25,6 +25,7 @@ public final class FramedChannel implements ConnectionHandler {
     private @Nullable ChannelListener listener;
     private @Nullable Connection connection;
     private boolean flushRequested;
+    private boolean hasDelayedFrames;
     private boolean closed;
 
     FramedChannel(Loop loop, LogThrottle logThrottle) {
@@ -82,6 +83,26 @@ public final class FramedChannel implements ConnectionHandler {
         }
     }
 
+    /**
+     * Adds a frame to the output without requesting a flush. Returns true if the caller must call {@link #flushDelayedFrames}
+     * later, and false if an earlier frame has already ensured a flush.
+     */
+    boolean sendDelayed(byte[] buffer, int offset, int length) {
+        if (closed) {
+            return false;
+        }
+        getConnection().send(buffer, offset, length);
+        boolean needsFlush = !flushRequested && !hasDelayedFrames;
+        hasDelayedFrames = true;
+        return needsFlush;
+    }
+
+    void flushDelayedFrames() {
+        if (hasDelayedFrames) {
+            requestFlush();
+        }
+    }
+
     /** See {@link Connection#sendShared}. */
     public void sendShared(byte[] prefix, int prefixLength, byte[] shared) {
         if (!closed) {
@@ -99,6 +120,7 @@ public final class FramedChannel implements ConnectionHandler {
 
     void flush() {
         flushRequested = false;
+        hasDelayedFrames = false;
         if (!closed) {
             getConnection().flush();
         }

@@ -100,7 +100,11 @@ final class InboundHandshake implements ChannelListener {
             channel.setListener(transport
                     .getListener()
                     .onClientConnected(
-                            channel, principal, reply.getClusterId(), FeatureLevel.negotiate(hello.getFeatureLevel())));
+                            channel,
+                            principal,
+                            reply.getClusterId(),
+                            FeatureLevel.negotiate(hello.getFeatureLevel()),
+                            hello.getIsGateway() && principal.isUnrestricted()));
         } else if (hello.getPeer().hasDeposit() || hello.getPeer().hasClaimId()) {
             channel.send(reply.toBuilder()
                     .setWitnessed(transport.getWitnessTable().handleRequest(hello.getPeer()))

@@ -1,7 +1,5 @@
 package io.viewstamp.server.transport;
 
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.Unpooled;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
@@ -38,7 +36,8 @@ final class InboundPeer implements ChannelListener {
         this.announcedLevel = hello.getFeatureLevel();
         this.transport = transport;
         this.channel = channel;
-        this.node = peer.getNodeName();
+        // As in a Configuration, so that finding the sender among the members compares references.
+        this.node = peer.getNodeName().intern();
         this.activity = transport.getActivity(node);
         this.control = peer.getPurpose() == Purpose.CONTROL;
         channel.getConnection().setMaxFrameBytes(MAX_FRAME_BYTES);
@@ -51,7 +50,7 @@ final class InboundPeer implements ChannelListener {
         if (length == 0) {
             return;
         }
-        ByteBufInputStream input = new ByteBufInputStream(Unpooled.wrappedBuffer(buffer, offset, length));
+        FrameInput input = new FrameInput(buffer, offset, length);
         if (control) {
             long clusterId = input.readLong();
             if (!Transport.isSameCluster(clusterId, transport.getClusterId())) {
@@ -63,7 +62,7 @@ final class InboundPeer implements ChannelListener {
             return;
         }
         long groupId = input.readLong();
-        if (input.available() > 0 && buffer[offset + Long.BYTES] == SERVING_MESSAGE_MARKER) {
+        if (input.getRemainingBytes() > 0 && buffer[offset + Long.BYTES] == SERVING_MESSAGE_MARKER) {
             int headerBytes = Long.BYTES + 1;
             ServingMessage message =
                     ServingMessage.parser().parseFrom(buffer, offset + headerBytes, length - headerBytes);
@@ -77,8 +76,8 @@ final class InboundPeer implements ChannelListener {
         }
         activity.markReceived();
         Envelope envelope = MessageCodec.decode(input);
-        if (input.available() != 0) {
-            throw new IOException(input.available() + " bytes follow a replication message from node " + node);
+        if (input.getRemainingBytes() != 0) {
+            throw new IOException(input.getRemainingBytes() + " bytes follow a replication message from node " + node);
         }
         transport.getListener().onReplicationMessage(channel.getLoop(), node, groupId, envelope);
     }

@@ -103,6 +103,11 @@ public final class Loop implements Executor {
         return startedTaskCount.getOpaque();
     }
 
+    /** See {@link EventLoop#getCpuNanos}. */
+    public long getCpuNanos() {
+        return eventLoop.getCpuNanos();
+    }
+
     /** Increases at the end of each iteration that had output or deferred tasks. */
     public long getIterationNumber() {
         return iterationNumber;

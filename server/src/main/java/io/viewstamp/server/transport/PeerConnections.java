@@ -6,6 +6,9 @@ import io.netty.buffer.Unpooled;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.Message;
+import io.viewstamp.replication.Message.RecordNotes;
+import io.viewstamp.replication.Message.RecordNotesOk;
 import io.viewstamp.replication.MessageCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,13 +33,16 @@ final class PeerConnections {
     private final Map<String, PeerLink> stateTransferLinks = new LinkedHashMap<>();
     private final List<InboundPeer> inboundPeers = new ArrayList<>();
     private final ByteBuf encodeBuffer = Unpooled.buffer(ENCODE_BUFFER_BYTES);
+    private final ByteBufOutputStream encodeOutput = new ByteBufOutputStream(encodeBuffer);
     private final LinkProber prober;
+    private final DelayedFlushes delayedFlushes;
     private boolean sweepScheduled;
 
     PeerConnections(Transport transport, Loop loop) {
         this.transport = transport;
         this.loop = loop;
         this.prober = new LinkProber(transport, loop);
+        this.delayedFlushes = new DelayedFlushes(loop);
     }
 
     LinkProber getProber() {
@@ -68,11 +74,12 @@ final class PeerConnections {
         PeerLink link = getLink(node, envelope.message().isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION);
         encodeBuffer.clear().writeLong(groupId);
         try {
-            MessageCodec.encode(envelope, new ByteBufOutputStream(encodeBuffer));
+            MessageCodec.encode(envelope, encodeOutput);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        link.send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
+        Message message = envelope.message();
+        sendEncodedFrame(link, groupId, message instanceof RecordNotes || message instanceof RecordNotesOk);
     }
 
     void sendServingMessage(String node, long groupId, ServingMessage message) {
@@ -81,8 +88,21 @@ final class PeerConnections {
                 .writeLong(groupId)
                 .writeByte(InboundPeer.SERVING_MESSAGE_MARKER)
                 .writeBytes(message.toByteArray());
-        getLink(node, Purpose.REPLICATION)
-                .send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
+        sendEncodedFrame(
+                getLink(node, Purpose.REPLICATION),
+                groupId,
+                message.getForwardedRequest().hasRenewSessions()
+                        || message.getResponse().hasRenewSessions());
+    }
+
+    private void sendEncodedFrame(PeerLink link, long groupId, boolean isForRenewal) {
+        byte[] buffer = encodeBuffer.array();
+        if (isForRenewal) {
+            link.sendRenewalMessage(
+                    groupId, buffer, encodeBuffer.arrayOffset(), encodeBuffer.writerIndex(), delayedFlushes);
+        } else {
+            link.send(buffer, encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
+        }
     }
 
     void retryNow(String node) {

@@ -31,6 +31,9 @@ final class PeerLink implements ChannelListener {
             new ExponentialBackoff(TimeUnit.MILLISECONDS.toNanos(10), MAX_BACKOFF_NANOS);
     private static final byte[] KEEPALIVE_FRAME = {};
 
+    /** What the messages of renewals may add to a full send buffer. */
+    private static final int MAX_EXCESS_BYTES = 256 * 1024;
+
     private final Transport transport;
     private final Loop loop;
     private final String node;
@@ -41,6 +44,7 @@ final class PeerLink implements ChannelListener {
     private boolean connectionNeeded;
     private int failureCount;
     private long lastAttemptNanos;
+    private long lastRenewalMessageNanos;
     private int unusedSweepCount;
 
     /** Identifies the one retry timer that is valid; null if none is. */
@@ -51,6 +55,7 @@ final class PeerLink implements ChannelListener {
     private long acknowledgedFrameCount;
     private int unacknowledgedSweepCount;
     private int idleSweepCount;
+    private long excessBytes;
     private boolean drainScheduled;
     private boolean droppedAtFullQueue;
 
@@ -59,6 +64,7 @@ final class PeerLink implements ChannelListener {
         this.loop = loop;
         this.node = node;
         this.purpose = purpose;
+        this.lastRenewalMessageNanos = loop.getNanoTime() - DelayedFlushes.INTERVAL_NANOS;
         Transport.Settings settings = transport.getSettings();
         long bytesPerSecond =
                 purpose == Purpose.STATE_TRANSFER ? settings.bulkBytesPerSecond() : SendQueue.UNLIMITED_RATE;
@@ -75,6 +81,32 @@ final class PeerLink implements ChannelListener {
             droppedAtFullQueue = true;
         }
         drainQueue();
+    }
+
+    /**
+     * Sends a message of a renewal, which overtakes the queued frames. Leaves the flush to {@code flushes}, unless the link
+     * has had no such message for an interval.
+     */
+    void sendRenewalMessage(long groupId, byte[] buffer, int offset, int length, DelayedFlushes flushes) {
+        if (channel == null || !tryExceedSendBuffer(channel, length)) {
+            send(buffer, offset, length);
+            return;
+        }
+        keepConnected();
+        long nowNanos = loop.getNanoTime();
+        boolean isBusy = nowNanos - lastRenewalMessageNanos < DelayedFlushes.INTERVAL_NANOS;
+        lastRenewalMessageNanos = nowNanos;
+        countSentFrame();
+        if (!flushes.mayDelay(groupId, nowNanos) || !isBusy) {
+            channel.send(buffer, offset, length);
+        } else if (channel.sendDelayed(buffer, offset, length)) {
+            flushes.addChannel(channel);
+        }
+    }
+
+    private boolean tryExceedSendBuffer(FramedChannel target, int length) {
+        excessBytes = target.getConnection().isWritable() ? 0 : excessBytes + length;
+        return excessBytes <= MAX_EXCESS_BYTES;
     }
 
     void keepConnected() {
@@ -167,9 +199,13 @@ final class PeerLink implements ChannelListener {
     }
 
     private void sendFrame(FramedChannel target, byte[] buffer, int offset, int length) {
+        countSentFrame();
+        target.send(buffer, offset, length);
+    }
+
+    private void countSentFrame() {
         sentFrameCount++;
         idleSweepCount = 0;
-        target.send(buffer, offset, length);
     }
 
     private void drainQueue() {
@@ -198,6 +234,7 @@ final class PeerLink implements ChannelListener {
 
     @Override
     public void onWritable() {
+        excessBytes = 0;
         drainQueue();
     }
 

@@ -15,8 +15,8 @@ public interface TransportListener {
     /** Control loop: no process of {@code node} listens at its address. */
     void onControlRefused(String node);
 
-    /** Control loop. {@code saturated} is true if the event loop at either end uses most of a core. */
-    default void onLinkProbeResponse(String node, long sentNanos, boolean saturated, long eventsPerSecond) {}
+    /** Control loop. */
+    default void onLinkProbeResponse(String node, long sentNanos) {}
 
     /** Any loop: a peer knows that another data directory holds this node's name, at {@code successorAddress}. */
     void onOwnDiskSuperseded(String successorAddress);
@@ -32,5 +32,5 @@ public interface TransportListener {
 
     /** Runs on the channel's loop, and returns the protocol of a client that has completed its handshake. */
     ChannelListener onClientConnected(
-            FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel);
+            FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel, boolean isGateway);
 }

@@ -39,6 +39,24 @@ class RequestLimitTest {
     }
 
     @Test
+    void consecutiveLateTicksLowerTheLimitOfAllButRenewalsUntilTicksArePunctual() {
+        TestSource source = new TestSource(loop, busyGroup);
+        long delayNanos = 2 * RequestLimit.TARGET_DELAY_NANOS;
+        for (int expectedCount : List.of(MAX_WEIGHT, MAX_WEIGHT, MAX_WEIGHT / 2)) {
+            assertThat(openUntilRefused(source, read)).isEqualTo(expectedCount);
+            source.caller.listOpenRequests().forEach(source.caller::finish);
+            limit.tick(delayNanos);
+        }
+        assertThat(openUntilRefused(source, renewal)).isEqualTo(2 * MAX_WEIGHT);
+        source.caller.listOpenRequests().forEach(source.caller::finish);
+
+        for (int count = 0; count < 20; count++) {
+            limit.tick(0);
+        }
+        assertThat(openUntilRefused(source, read)).isEqualTo(MAX_WEIGHT);
+    }
+
+    @Test
     void deepPipelineLeavesAnEqualShareToAnotherCallerOfItsGroup() {
         assertThat(openUntilRefused(new TestSource(loop, busyGroup), read)).isEqualTo(MAX_WEIGHT);
         assertThat(openUntilRefused(new TestSource(loop, busyGroup), read)).isEqualTo(MAX_WEIGHT / 2);

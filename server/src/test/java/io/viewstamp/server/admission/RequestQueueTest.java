@@ -3,9 +3,12 @@ package io.viewstamp.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.RenewSessionsRequest;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class RequestQueueTest {
@@ -17,7 +20,8 @@ class RequestQueueTest {
     private final TestSource second = new TestSource(loop, share);
     private final List<OpenRequest> dispatched = new ArrayList<>();
     private boolean blocked;
-    private final RequestQueue queue = new RequestQueue(loop.loop, request -> !blocked && dispatched.add(request));
+    private final RequestQueue queue = new RequestQueue(
+            loop.loop, request -> !blocked && dispatched.add(request), () -> "the dispatcher is blocked");
 
     private void addRequests(TestSource source, int count, int weight, int timeoutMillis) {
         for (int index = 0; index < count; index++) {
@@ -54,6 +58,16 @@ class RequestQueueTest {
     }
 
     @Test
+    void forwardedRenewalsAreNotLimitedToAQuantum() {
+        first.forwardingMember = true;
+        for (int index = 0; index < 3 * QUANTUM_WEIGHT; index++) {
+            queue.add(
+                    first.tryOpen(Request.newBuilder().setRenewSessions(RenewSessionsRequest.getDefaultInstance()), 1));
+        }
+        assertThat(dispatched).hasSize(3 * QUANTUM_WEIGHT);
+    }
+
+    @Test
     void callersShareAQuantumByWeightWhateverTheirBacklogs() {
         blocked = true;
         addRequests(first, 5000, 1, 0);
@@ -62,6 +76,47 @@ class RequestQueueTest {
         blocked = false;
         queue.drain();
         assertThat(List.of(first, second)).map(this::sumDispatchedWeight).containsOnly(QUANTUM_WEIGHT / 2);
+    }
+
+    @Test
+    void callersTakeTurnsAlthoughTheDispatcherInterruptsEachTurn() {
+        int[] capacity = {0};
+        RequestQueue slowQueue = new RequestQueue(
+                loop.loop, request -> capacity[0]-- > 0 && dispatched.add(request), () -> "no capacity");
+        for (TestSource source : List.of(first, second)) {
+            for (int index = 0; index < 1000; index++) {
+                slowQueue.add(source.tryOpen(TestSource.createRead(), 1));
+            }
+        }
+        for (int iteration = 0; iteration < RequestQueue.TURN_WEIGHT; iteration++) {
+            loop.startNextIteration();
+            capacity[0] = 4;
+            slowQueue.drain();
+        }
+        assertThat(List.of(first, second)).map(this::sumDispatchedWeight).containsOnly(2 * RequestQueue.TURN_WEIGHT);
+    }
+
+    @Test
+    void sharedNodeLimitsTheWeightInFlightUntilAResponseOrATimeout() {
+        RequestQueue sharedQueue = new RequestQueue(loop.loop, dispatched::add, () -> "never blocked", _ -> true);
+        for (int index = 0; index < 5; index++) {
+            sharedQueue.add(first.tryOpen(TestSource.createRead(), InFlightLimit.MAX_WEIGHT));
+            loop.startNextIteration();
+        }
+        assertThat(dispatched).hasSize(1);
+        assertThat(loop.isIdle()).isTrue();
+
+        first.caller.finish(dispatched.getFirst());
+        loop.startNextIteration();
+        assertThat(dispatched).hasSize(2);
+
+        sharedQueue.add(second.tryOpen(TestSource.createRead(), 1));
+        assertThat(sumDispatchedWeight(second)).isOne();
+
+        loop.nowMillis += TimeUnit.NANOSECONDS.toMillis(InFlightLimit.MAX_BLOCKING_NANOS);
+        loop.startNextIteration();
+        sharedQueue.drain();
+        assertThat(sumDispatchedWeight(first)).isEqualTo(3 * InFlightLimit.MAX_WEIGHT);
     }
 
     @Test
@@ -86,6 +141,7 @@ class RequestQueueTest {
         assertThat(first.responses)
                 .map(response -> response.getFailure().getCode())
                 .containsExactly(FailureCode.OVERLOADED);
+        assertThat(first.responses.getFirst().getFailure().getMessage()).isEqualTo("the dispatcher is blocked");
         assertThat(dispatched).map(open -> open.request.id()).containsExactly(2L);
         first.caller.send(Response.newBuilder().setId(2).build());
         assertThat(first.responses.getLast().getQueueDelayMillis()).isEqualTo(101);

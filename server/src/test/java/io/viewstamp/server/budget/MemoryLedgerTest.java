@@ -61,8 +61,8 @@ class MemoryLedgerTest {
     void resumedStreamFitsBeyondTheReserve(long stateMebibytes, boolean admitsNew, boolean admitsResumed) {
         reportUsage(stateMebibytes, 0, 0);
 
-        assertThat(ledger.findStreamShortage(false) == null).isEqualTo(admitsNew);
-        assertThat(ledger.findStreamShortage(true) == null).isEqualTo(admitsResumed);
+        assertThat(ledger.findStreamShortage(false, 0) == null).isEqualTo(admitsNew);
+        assertThat(ledger.findStreamShortage(true, 0) == null).isEqualTo(admitsResumed);
     }
 
     @Test

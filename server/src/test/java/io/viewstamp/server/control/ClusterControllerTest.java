@@ -151,6 +151,9 @@ class ClusterControllerTest {
                     if (method.getName().equals("getSyncCount")) {
                         return 0;
                     }
+                    if (method.getName().equals("sampleLoops")) {
+                        return List.of();
+                    }
                     if (method.getReturnType() == RandomGenerator.class) {
                         return random;
                     }

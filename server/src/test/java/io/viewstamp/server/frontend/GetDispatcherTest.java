@@ -70,6 +70,8 @@ class GetDispatcherTest {
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
         List<ReplicaLoop> loops = transport.getReplicaLoops().stream()
                 .map(loop -> new ReplicaLoop(loop, context))
@@ -80,7 +82,7 @@ class GetDispatcherTest {
     private int countAdmittedGets(GetDispatcher.Client client) {
         int admittedCount = 0;
         while (admittedCount < 100_000
-                && client.tryDispatch(new ClientRequest.Get(++lastRequestId, 1, 0, new byte[1]), 1) == null) {
+                && client.tryDispatch(new ClientRequest.Get(++lastRequestId, 1, 0, new byte[1]), 1, 0) == null) {
             admittedCount++;
         }
         return admittedCount;

@@ -167,7 +167,11 @@ class PeerLinkTest {
 
         @Override
         public ChannelListener onClientConnected(
-                FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
+                FramedChannel channel,
+                Principal principal,
+                long reportedClusterId,
+                int featureLevel,
+                boolean isGateway) {
             throw new AssertionError("the transport does not listen");
         }
     }

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.HeapSizes;
+import io.viewstamp.statemachine.HistoryPins;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.WritePriority;
@@ -18,6 +19,7 @@ import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.commands.CommandHandler;
 import io.viewstamp.statemachine.commands.CommandHandlers;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.cost.ResultEstimator;
 import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
@@ -48,6 +50,9 @@ public final class WriteAdmission {
     /** A node's slack covers the copies of one write up to this size. */
     private static final int MAX_UNRESERVED_COPY_BYTES = 4 << 20;
 
+    /** The slack also covers the results that return no more than this. */
+    private static final int MAX_SMALL_VALUE_BYTES = 8 * 1024;
+
     private static final int MAX_SHORTFALL_COUNT = 16_384;
 
     private record RequestId(long clientId, long requestNumber) {}
@@ -57,6 +62,7 @@ public final class WriteAdmission {
     private final IntSupplier loggedLevel;
     private final Allocator allocator;
     private final GrowthEstimator estimator;
+    private final ListThrottle listThrottle;
     private final WriteBacklog backlog = new WriteBacklog();
 
     /** What the writes that must be repeated have needed at their execution. */
@@ -65,15 +71,36 @@ public final class WriteAdmission {
     // Of the last admitted write.
     private long admittedBytes;
     private long admittedRecordCount;
+    private boolean storesLargeValue;
+
+    /** The last unapplied write that stores a large value, or 0. */
+    private long largePutOpNumber;
 
     /** The {@code loggedLevel} is the feature level at the end of the log. */
     public WriteAdmission(
-            ServiceContext context, NamespaceState state, LogWriter log, ServingClock clock, IntSupplier loggedLevel) {
+            ServiceContext context,
+            NamespaceState state,
+            LogWriter log,
+            ServingClock clock,
+            HistoryPins pins,
+            IntSupplier loggedLevel) {
         this.context = context;
         this.state = state;
         this.loggedLevel = loggedLevel;
         this.allocator = new Allocator(context.getMemoryReserver(), state, log, clock, loggedLevel);
         this.estimator = new GrowthEstimator(state);
+        this.listThrottle = new ListThrottle(context, state.keys, pins);
+    }
+
+    public boolean isDelayingPutsForList() {
+        return listThrottle.hasDelayedLastPut();
+    }
+
+    /** Returns false if a write of {@code priority} with the admitted size must wait. */
+    private boolean hasCapacity(WritePriority priority) {
+        return backlog.hasCapacity(admittedBytes, admittedRecordCount)
+                && (priority != WritePriority.BULK || listThrottle.admitsPut(backlog.getBytes()))
+                && context.admitsWrite(priority, admittedBytes);
     }
 
     /** Returns true if {@code write} may be logged as it is. Otherwise {@link #tryAdmitWrite} decides. */
@@ -88,8 +115,8 @@ public final class WriteAdmission {
                 WriteCost.estimatePut(write.key().length, write.value().size(), isEphemeral);
         admittedBytes = (long) growthBytes + RESULT_BYTES;
         admittedRecordCount = 1;
-        if (!backlog.hasCapacity(admittedBytes, 1)
-                || !context.admitsWrite(isEphemeral ? WritePriority.COORDINATION : WritePriority.BULK, admittedBytes)) {
+        storesLargeValue = growthBytes > MAX_SMALL_VALUE_BYTES;
+        if (!hasCapacity(isEphemeral ? WritePriority.COORDINATION : WritePriority.BULK)) {
             return false;
         }
         Decision decision = allocator.admitWrite(
@@ -119,14 +146,16 @@ public final class WriteAdmission {
         Shortfall shortfall = shortfalls.get(id);
         // An unapplied write may store the value that a put with keep_value copies.
         long unappliedCopyBytes = Math.min(backlog.getBytes(), (long) cost.getCopyCount() * Limits.MAX_VALUE_BYTES);
-        long growthBytes =
-                Math.max(cost.getGrowthBytes() + cost.getCopiedBytes(), shortfall == null ? 0 : shortfall.bytes());
+        long resultBytes = estimateUnenforcedResultBytes(command);
+        storesLargeValue = cost.getGrowthBytes() + cost.getCopiedBytes() > MAX_SMALL_VALUE_BYTES;
+        long growthBytes = Math.max(
+                cost.getGrowthBytes() + cost.getCopiedBytes() + resultBytes, shortfall == null ? 0 : shortfall.bytes());
         admittedBytes = Math.max(growthBytes + unappliedCopyBytes, write.getSerializedSize())
                 + RESULT_BYTES
                 + (long) HeapSizes.PARSED_OPERATION_BYTES * countOperations(command.getTxn());
         admittedRecordCount = cost.getRecordCount();
         WritePriority priority = isExempt ? WritePriority.RELEASE : handler.getPriority(command, estimator);
-        if (!backlog.hasCapacity(admittedBytes, admittedRecordCount) || !context.admitsWrite(priority, admittedBytes)) {
+        if (!hasCapacity(priority)) {
             return false;
         }
         boolean mayUseReserve = shortfall != null
@@ -142,10 +171,19 @@ public final class WriteAdmission {
             refuseWrite(entry, allocator.getShortage() + ", required=" + growthBytes);
         } else if (decision == Decision.MAY_NOT_FIT
                 && !isAllocationEnforced()
-                && handler.enlargesState(command, estimator)) {
+                && (resultBytes > 0 || handler.enlargesState(command, estimator))) {
             refuseWrite(entry, allocator.getShortage());
         }
         return true;
+    }
+
+    /** Returns the size of a large result that execution could not refuse, or 0. */
+    private long estimateUnenforcedResultBytes(Command command) {
+        if (isAllocationEnforced()) {
+            return 0;
+        }
+        long bytes = new ResultEstimator(state.keys, largePutOpNumber != 0).estimateResultBytes(command);
+        return bytes <= MAX_SMALL_VALUE_BYTES ? 0 : Math.min(bytes, state.settings.getMaxResponseBytes());
     }
 
     private static int countOperations(TxnRequest txn) {
@@ -174,11 +212,13 @@ public final class WriteAdmission {
     /** The last admitted write has got {@code opNumber}. */
     public void onAppended(long opNumber) {
         backlog.addWrite(opNumber, admittedBytes, admittedRecordCount);
+        largePutOpNumber = storesLargeValue ? opNumber : largePutOpNumber;
     }
 
     /** The entry at {@code opNumber} has executed; its client and request number are 0 if it has none. */
     public void onApplied(long opNumber, long clientId, long requestNumber) {
         backlog.onApplied(opNumber);
+        largePutOpNumber = opNumber == largePutOpNumber ? 0 : largePutOpNumber;
         Shortfall shortfall = state.effects.shortfall;
         if (shortfall != null) {
             if (shortfalls.size() >= MAX_SHORTFALL_COUNT) {

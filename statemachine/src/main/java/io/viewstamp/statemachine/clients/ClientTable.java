@@ -24,7 +24,7 @@ public final class ClientTable {
 
     private long resultBytes;
 
-    /** Adds a client. {@code clientId} is an op-number, so no delayed registration can re-create an evicted client. */
+    /** Adds a client. {@code clientId} is in one log entry only, so no delayed registration can re-create an evicted client. */
     public void register(long clientId, Settings settings) {
         clients.put(clientId, new ClientEntry());
         if (clients.size() > settings.getMaxClientCount()) {

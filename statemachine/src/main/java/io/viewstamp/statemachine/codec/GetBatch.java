@@ -5,20 +5,23 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gets to one group that one loop has received in one iteration, from any of its connections. That loop adds the keys,
- * the group's loop adds the records, and the first loop then encodes the responses. Only one loop has the batch at a time.
+ * Gets that one loop has received in one iteration, from any of its connections. As a request, a batch addresses one group.
+ * That loop adds the keys, the group's loop adds the records, and the first loop then encodes the responses. Only one loop has the batch at a time.
  * It consists of a few arrays, and can be reused once its result has arrived.
  */
 public final class GetBatch implements ClientRequest {
     public static final int MAX_GET_COUNT = 32;
 
     private static final int MAX_KEY_BYTES = 2048;
-    private static final int FIXED_BYTES = 1024;
+    private static final int FIXED_BYTES = 1536;
+    private static final long UNANSWERED = -1;
     private static final byte[][] NO_RECORDS = {};
 
     // Element i + 1 is the end of get i.
     private final int[] keyOffsets = new int[MAX_GET_COUNT + 1];
     private final int[] recordOffsets = new int[MAX_GET_COUNT + 1];
+
+    private final long[] revisions = new long[MAX_GET_COUNT];
 
     private byte[] keyBytes = new byte[128];
     private byte[] recordBytes = {};
@@ -79,7 +82,8 @@ public final class GetBatch implements ClientRequest {
     }
 
     /** Must be called for each index in ascending order, with null for an absent key. */
-    public void setRecord(int index, byte @Nullable [] record) {
+    public void setRecord(int index, byte @Nullable [] record, long revision) {
+        revisions[index] = revision;
         int offset = recordOffsets[index];
         if (record != null && record.length <= RecordLayout.MAX_MUTABLE_BYTES) {
             if (offset + record.length > recordBytes.length) {
@@ -94,9 +98,24 @@ public final class GetBatch implements ClientRequest {
         recordOffsets[index + 1] = offset;
     }
 
+    /** Replaces the call of {@link #setRecord} for a get that must be sent again. */
+    public void setUnanswered(int index) {
+        setRecord(index, null, UNANSWERED);
+    }
+
+    public boolean isAnswered(int index) {
+        return revisions[index] != UNANSWERED;
+    }
+
+    /** Returns the get at {@code index}, with the batch's timeout. */
+    public Get copyGet(int index, long requestId, long requestGroupId) {
+        byte[] key = Arrays.copyOfRange(keyBytes, keyOffsets[index], keyOffsets[index + 1]);
+        return new Get(requestId, requestGroupId, timeoutMillis, key);
+    }
+
     /** Returns the response to the batch itself, once it has all its records. */
-    public Result createResult(long revision) {
-        return new Result(revision);
+    public Result createResult() {
+        return new Result();
     }
 
     @Override
@@ -128,17 +147,19 @@ public final class GetBatch implements ClientRequest {
         return new UnsupportedOperationException("a batch of gets never leaves its node, and has no encoding");
     }
 
-    /** The state of all keys of the batch at one revision. */
+    /** The records of the batch. */
     public final class Result extends ClientResponse {
-        private final long revision;
-
-        private Result(long revision) {
+        private Result() {
             super(id);
-            this.revision = revision;
+        }
+
+        public long getGroupId() {
+            return groupId;
         }
 
         /** Returns a response that is valid until the next {@link #reset}, unless it is retained. */
         public ClientResponse createResponse(int index, long requestId) {
+            long revision = revisions[index];
             byte[] shared = sharedRecords.length == 0 ? null : sharedRecords[index];
             ClientResponse response = shared == null
                     ? new GetResponse(

@@ -24,14 +24,18 @@ final class ClientCommands implements CommandHandler {
         NamespaceState state = execution.getState();
         switch (command.getBodyCase()) {
             case REGISTER_CLIENT -> {
-                state.clients.register(execution.getOpNumber(), state.settings);
-                state.allocationLimit.displaceClients(HeapSizes.CLIENT_BYTES);
+                registerClient(state, execution.getOpNumber());
                 result.setClientId(execution.getOpNumber());
             }
             case UNREGISTER_CLIENT ->
                 state.clients.unregister(execution.getEntry().getWrite().getClientId());
             default -> throw CommandHandler.newForeignCommandException(command);
         }
+    }
+
+    static void registerClient(NamespaceState state, long clientId) {
+        state.clients.register(clientId, state.settings);
+        state.allocationLimit.displaceClients(HeapSizes.CLIENT_BYTES);
     }
 
     @Override

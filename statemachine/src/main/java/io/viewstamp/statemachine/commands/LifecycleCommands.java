@@ -9,12 +9,14 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ImportRequest;
+import io.viewstamp.protocol.ImportedSession;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.statemachine.RequestChecks;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
@@ -40,6 +42,7 @@ final class LifecycleCommands implements CommandHandler {
         switch (command.getBodyCase()) {
             case IMPORT_KEYS -> {
                 command.getImportKeys().getKeyValuesList().forEach(LifecycleCommands::validateImportedKey);
+                validateSequencedImport(command.getImportKeys());
                 if (command.getImportKeys().hasShardSet()) {
                     StoredShardSets.validateSet(command.getImportKeys().getShardSet());
                 }
@@ -57,6 +60,7 @@ final class LifecycleCommands implements CommandHandler {
                         0,
                         Limits.MAX_LOCK_WAIT_MILLIS);
                 validateLockWait(command.getActivate().getLockWait());
+                SettingsCommands.validateConfiguration(command.getActivate().getConfiguration());
                 checkBounds("quota_bytes", command.getActivate().getQuotaBytes(), 0, Long.MAX_VALUE);
             }
             case SEAL -> {}
@@ -101,13 +105,17 @@ final class LifecycleCommands implements CommandHandler {
 
     @Override
     public long estimateGrowth(Command command, GrowthEstimator estimator) {
-        return command.getImportKeys().getKeyValuesList().stream()
-                .mapToLong(imported -> HeapSizes.estimateRecord(
-                        Records.HEADER_BYTES
-                                + imported.getKey().size()
-                                + imported.getValue().size(),
-                        false))
-                .sum();
+        ImportRequest request = command.getImportKeys();
+        long growthBytes = (long) request.getSessionsCount() * HeapSizes.SESSION_BYTES;
+        for (KeyValue imported : request.getKeyValuesList()) {
+            boolean isEphemeral = request.getSequenceNumber() != 0 && imported.getSessionId() != 0;
+            int recordBytes = Records.HEADER_BYTES
+                    + imported.getKey().size()
+                    + imported.getValue().size();
+            growthBytes +=
+                    HeapSizes.estimateRecord(recordBytes, isEphemeral) + (isEphemeral ? HeapSizes.SESSION_BYTES : 0);
+        }
+        return growthBytes;
     }
 
     @Override
@@ -125,6 +133,18 @@ final class LifecycleCommands implements CommandHandler {
         checkBounds("wait_millis", wait.getWaitMillis(), 0, Limits.MAX_LOCK_WAIT_MILLIS);
     }
 
+    private static void validateSequencedImport(ImportRequest request) {
+        boolean needsNumber = request.getDeletedKeysCount() > 0 || request.getSessionsCount() > 0;
+        checkBounds("sequence_number", request.getSequenceNumber(), needsNumber ? 1 : 0, Long.MAX_VALUE);
+        for (ImportedSession session : request.getSessionsList()) {
+            if (session.getSessionId() == 0) {
+                throw RequestChecks.newInvalidArgument("session_id must not be 0");
+            }
+            checkBounds(
+                    "ttl_millis", session.getTtlMillis(), Limits.MIN_SESSION_TTL_MILLIS, Limits.MAX_SESSION_TTL_MILLIS);
+        }
+    }
+
     private static void validateImportedKey(KeyValue keyValue) {
         validateKeyAndValue(keyValue.getKey().size(), keyValue.getValue());
         checkBounds("mod_revision", keyValue.getModRevision(), 0, MAX_START_REVISION);
@@ -140,17 +160,23 @@ final class LifecycleCommands implements CommandHandler {
         if (request.hasShardSet() && state.hasFeatureLevel(FeatureLevel.STORED_SETTINGS)) {
             StoredShardSets.importSet(state.shardSets, request.getShardSet(), opNumber);
         }
-        for (KeyValue keyValue : request.getKeyValuesList()) {
-            long modRevision = Math.max(1, keyValue.getModRevision());
-            state.keys.load(Records.encode(
-                    keyValue.getKey().toByteArray(),
-                    keyValue.getValue(),
-                    Math.max(1, keyValue.getCreateRevision()),
-                    modRevision,
-                    Math.max(1, keyValue.getVersion()),
-                    0));
-            advanceRevisionTo(state, modRevision);
+        if (request.getSequenceNumber() != 0 && state.hasFeatureLevel(FeatureLevel.SEQUENCED_IMPORTS)) {
+            state.sequencedImport.applyRequest(request, keyValue -> loadKey(state, keyValue, keyValue.getSessionId()));
+        } else {
+            request.getKeyValuesList().forEach(keyValue -> loadKey(state, keyValue, 0));
         }
+    }
+
+    private static void loadKey(NamespaceState state, KeyValue keyValue, long sessionId) {
+        long modRevision = Math.max(1, keyValue.getModRevision());
+        state.keys.load(Records.encode(
+                keyValue.getKey().toByteArray(),
+                keyValue.getValue(),
+                Math.max(1, keyValue.getCreateRevision()),
+                modRevision,
+                Math.max(1, keyValue.getVersion()),
+                sessionId));
+        advanceRevisionTo(state, modRevision);
     }
 
     private static void activate(
@@ -162,9 +188,13 @@ final class LifecycleCommands implements CommandHandler {
         state.lifecycle = NamespaceInfo.Lifecycle.ACTIVE;
         state.settings = loggedSettings;
         state.quotaBytes = request.getQuotaBytes() == 0 ? Limits.DEFAULT_QUOTA_BYTES : request.getQuotaBytes();
+        if (state.hasFeatureLevel(FeatureLevel.CONFIGURATIONS)) {
+            state.configuration = request.getConfiguration();
+        }
         advanceRevisionTo(state, request.getStartRevision());
         // After a restore the start revision is large, so the ids of the former group's sessions are not reused.
         state.sessions.nextSessionId = state.keys.getRevision();
+        state.sequencedImport.openSessions(opNumber);
         state.lockWait.activate(opNumber, request);
     }
 

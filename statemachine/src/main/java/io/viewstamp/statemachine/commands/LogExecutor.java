@@ -230,6 +230,9 @@ public final class LogExecutor {
         if (isLifecycleCommand || write.getClientId() == 0) {
             return executeAtomically(entry);
         }
+        if (entry.getRegistersClient() && isFirstStep) {
+            ClientCommands.registerClient(state, write.getClientId());
+        }
         state.clients.extendTimeout(write.getClientId(), entry.getClientTimeoutMillis());
         Response result =
                 state.clients.findResult(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());

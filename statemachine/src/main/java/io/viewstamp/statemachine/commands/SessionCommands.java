@@ -9,6 +9,7 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionSecrets;
+import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
@@ -21,9 +22,6 @@ import java.util.Set;
 
 /** Opens, closes and revokes sessions. */
 final class SessionCommands implements CommandHandler {
-    /** The limit of etcd. */
-    private static final long MAX_SESSION_TTL_MILLIS = 9_000_000_000_000L;
-
     @Override
     public Set<Command.BodyCase> getCommands() {
         return EnumSet.of(
@@ -43,7 +41,7 @@ final class SessionCommands implements CommandHandler {
                         "ttl_millis",
                         command.getOpenSession().getTtlMillis(),
                         Limits.MIN_SESSION_TTL_MILLIS,
-                        MAX_SESSION_TTL_MILLIS);
+                        Limits.MAX_SESSION_TTL_MILLIS);
             }
             case CLOSE_SESSION, REVOKE_SESSION -> {}
             default -> throw CommandHandler.newForeignCommandException(command);
@@ -62,11 +60,10 @@ final class SessionCommands implements CommandHandler {
                 OpenSessionRequest request = state.hasFeatureLevel(FeatureLevel.EXIT_REPORTS)
                         ? command.getOpenSession()
                         : command.getOpenSession().toBuilder().clearSecretHash().build();
-                Session session = state.shardSets.incarnations.executeWithNextNumber(
+                Session session = state.openSession(
+                        request,
                         execution.getOpNumber(),
-                        state.keys.getRevision(),
-                        generation -> state.sessions.openSession(request, generation));
-                state.effects.openedSession = session;
+                        getClientId(execution.getEntry().getWrite()));
                 result.setSession(state.describeSession(session, session.ttlMillis));
             }
             case CLOSE_SESSION ->
@@ -80,6 +77,11 @@ final class SessionCommands implements CommandHandler {
                         PersistentKeyGuard.selectGuard(state, command));
             default -> throw CommandHandler.newForeignCommandException(command);
         }
+    }
+
+    private static long getClientId(Write write) {
+        long gatewayClientId = write.getCommand().getOpenSession().getGatewayClientId();
+        return gatewayClientId != 0 ? gatewayClientId : write.getClientId();
     }
 
     @Override

@@ -48,7 +48,9 @@ public final class Election {
     long proclaimRevision;
 
     public boolean isReleaseRequested;
-    ShardReleaseReason releaseReason = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED;
+
+    /** The number of a {@link ShardReleaseReason}. A reference would add 8 bytes to each election. */
+    byte releaseReasonNumber;
 
     public @Nullable Hold hold;
 
@@ -124,7 +126,7 @@ public final class Election {
                 .setKind(shardSet == null ? Grant.Kind.ELECTION : Grant.Kind.SHARD)
                 .setToken(token)
                 .setReleaseRequested(isReleaseRequested)
-                .setReleaseReason(releaseReason)
+                .setReleaseReasonValue(releaseReasonNumber)
                 .build();
     }
 
@@ -142,7 +144,7 @@ public final class Election {
                 proclaimRevision,
                 hold == null ? 0 : hold.id,
                 isReleaseRequested,
-                releaseReason,
+                releaseReasonNumber,
                 leader,
                 leaderValue,
                 candidates.isEmpty() ? List.of() : List.copyOf(candidates.entrySet()));
@@ -155,7 +157,7 @@ public final class Election {
             long proclaimRevision,
             long holdId,
             boolean isReleaseRequested,
-            ShardReleaseReason releaseReason,
+            int releaseReasonNumber,
             @Nullable Session leader,
             ByteString leaderValue,
             List<Map.Entry<Session, ByteString>> candidates) {
@@ -166,7 +168,7 @@ public final class Election {
                     .setProclaimRevision(proclaimRevision)
                     .setHoldId(holdId)
                     .setReleaseRequested(isReleaseRequested)
-                    .setReleaseReason(releaseReason);
+                    .setReleaseReasonValue(releaseReasonNumber);
             if (leader != null) {
                 state.addCandidates(toCandidateState(leader, leaderValue));
             }

@@ -22,7 +22,6 @@ import io.viewstamp.statemachine.work.ReplayCost;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +44,8 @@ public final class Elections {
 
     private final GrantChanges changes;
 
-    /** Elections with a leader, candidate or hold, and all shards. One map, so that no name can be both. */
-    private final Map<String, Election> electionsByName = new HashMap<>();
+    /** Elections with a leader, candidate or hold, and all shards. */
+    private final ElectionIndex electionsByName = new ElectionIndex();
 
     private final TreeMap<String, Election> plainElections = new TreeMap<>();
     private final SessionIndex<Election> electionsBySession = new SessionIndex<>();
@@ -70,7 +69,7 @@ public final class Elections {
 
     /** Returns the number of elections, including those that are shards. */
     public int getElectionCount() {
-        return electionsByName.size();
+        return electionsByName.getCount();
     }
 
     public @Nullable Hold findHold(long id) {
@@ -92,7 +91,7 @@ public final class Elections {
     }
 
     public LeaderInfo getLeaderInfo(String name, long revision) {
-        Election election = electionsByName.get(name);
+        Election election = electionsByName.findElection(name);
         return election == null
                 ? LeaderInfo.newBuilder().setRevision(revision).build()
                 : election.toLeaderInfo(revision);
@@ -110,7 +109,7 @@ public final class Elections {
     }
 
     public boolean isCurrent(Fence fence) {
-        Election election = electionsByName.get(fence.getElection());
+        Election election = electionsByName.findElection(fence.getElection());
         return election != null && election.leader != null && election.token == fence.getToken();
     }
 
@@ -124,16 +123,16 @@ public final class Elections {
 
     /** Returns how long a current leader may consider itself one after its last possible renewal. */
     public long getLongestGrantTtlMillis() {
-        long longestMillis = 0;
-        for (Election election : electionsByName.values()) {
-            longestMillis = Math.max(longestMillis, election.leader == null ? 0 : election.leader.ttlMillis);
-        }
-        return longestMillis;
+        return electionsByName
+                .streamElections()
+                .mapToLong(election -> election.leader == null ? 0 : election.leader.ttlMillis)
+                .max()
+                .orElse(0);
     }
 
     public void campaign(String name, Session session, ByteString value) {
         checkCandidateTtl(session);
-        Election election = electionsByName.get(name);
+        Election election = electionsByName.findElection(name);
         if (election != null && election.shardSet != null) {
             if (!election.shardSet.isReplaceable()) {
                 throw new RequestException(
@@ -171,7 +170,7 @@ public final class Elections {
     /** A shard records {@code revision}, which is 0 below the feature level that stores it. */
     public void proclaim(Fence fence, ByteString value, long revision) {
         checkFence(fence);
-        Election election = requireNonNull(electionsByName.get(fence.getElection()));
+        Election election = requireNonNull(electionsByName.findElection(fence.getElection()));
         budget.checkCapacity(election.computeAddedBytes(value));
         election.proclaimRevision = election.shardSet == null ? 0 : revision;
         setLeaderValue(election, value);
@@ -241,7 +240,7 @@ public final class Elections {
             return;
         }
         if (election.candidates.isEmpty()) {
-            electionsByName.remove(election.name);
+            electionsByName.removeElection(election);
             plainElections.remove(election.name);
         } else if (!areGrantsSuspended) {
             grantToFirstCandidate(election, token);
@@ -272,7 +271,7 @@ public final class Elections {
     public void requestRelease(Election election, ShardReleaseReason reason) {
         replayCost.chargeChange();
         election.isReleaseRequested = true;
-        election.releaseReason = reason;
+        election.releaseReasonNumber = (byte) reason.getNumber();
         changes.changedElections.add(election);
     }
 
@@ -282,7 +281,7 @@ public final class Elections {
         election.token = 0;
         election.proclaimRevision = 0;
         election.isReleaseRequested = false;
-        election.releaseReason = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED;
+        election.releaseReasonNumber = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED_VALUE;
         setLeaderValue(election, ByteString.EMPTY);
     }
 
@@ -311,7 +310,7 @@ public final class Elections {
 
     private Election addPlainElection(String name) {
         Election election = new Election(name, null, 0);
-        electionsByName.put(name, election);
+        electionsByName.addElection(election);
         plainElections.put(name, election);
         return election;
     }
@@ -332,14 +331,18 @@ public final class Elections {
     public Election addShard(ElectionGroup shardSet, int index) {
         replayCost.chargeChange();
         Election shard = new Election(shardSet.getName() + "/" + index, shardSet, index);
-        if (electionsByName.put(shard.name, shard) != null) {
-            throw new IllegalStateException("election=" + shard.name + " exists already");
-        }
+        electionsByName.addElection(shard);
         return shard;
     }
 
+    /** Makes {@code shard} part of a set that replaces its own, with the same name and shards. */
+    public void transferShard(Election shard, ElectionGroup shardSet) {
+        shard.shardSet = shardSet;
+        electionsByName.replaceShardSet(shardSet);
+    }
+
     public void removeShard(Election shard) {
-        electionsByName.remove(shard.name);
+        electionsByName.removeElection(shard);
     }
 
     private void addCandidate(Election election, Session session, ByteString value) {

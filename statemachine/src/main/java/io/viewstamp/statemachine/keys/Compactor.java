@@ -9,6 +9,7 @@ import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.log.ServingClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Decides on the primary when to log a compaction. Checkpoints contain the history, and the size of the log follows
@@ -31,6 +32,7 @@ public final class Compactor {
     private final NamespaceOptions options;
     private final ServingClock clock;
     private final LogWriter log;
+    private final HistoryRetention retention;
 
     /** Oldest first, and at regular intervals while the keys change. */
     private final List<Sample> samples = new ArrayList<>();
@@ -41,7 +43,14 @@ public final class Compactor {
     private long submittedRevision;
     private long advancedRevision;
 
-    public Compactor(KeyStore keys, HistoryPins pins, NamespaceOptions options, ServingClock clock, LogWriter log) {
+    public Compactor(
+            KeyStore keys,
+            HistoryPins pins,
+            NamespaceOptions options,
+            ServingClock clock,
+            LogWriter log,
+            LongSupplier retentionMillis) {
+        this.retention = new HistoryRetention(retentionMillis);
         this.keys = keys;
         this.pins = pins;
         this.options = options;
@@ -70,6 +79,7 @@ public final class Compactor {
         if (isSampleDue) {
             addSample(elapsedMillis);
         }
+        retention.tick(elapsedMillis, keys.getRevision());
         long maxRecentBytes = Math.min(options.maxHistoryBytes(), limits.recentBytes());
         long deletedBytes = getDeletedBytes(RESUMPTION_SAMPLE_COUNT);
         long targetRevision = Math.max(expiredRevision, findCompactionTarget(maxRecentBytes, deletedBytes));
@@ -82,7 +92,8 @@ public final class Compactor {
         }
         long compactRevision = Math.max(submittedRevision, keys.getCompactRevision());
         if (targetRevision > compactRevision) {
-            targetRevision = Math.min(targetRevision, pins.getOldestPinnedRevision());
+            targetRevision =
+                    Math.min(targetRevision, Math.min(pins.getOldestPinnedRevision(), retention.getRetainedRevision()));
         }
         if (keys.history.getBytesFrom(0) > limits.pinnedBytes()) {
             boolean isPinned = pins.getOldestPinnedRevision() != HistoryPins.NO_REVISION;
@@ -98,19 +109,33 @@ public final class Compactor {
                 advancePastLargeRevision(Math.min(2 * options.getMinHistoryBytes(), limits.pinnedBytes()));
             }
         }
+        if (!pins.getContinuedLists().isEmpty()) {
+            targetRevision = Math.min(targetRevision, findLastRevisionOfStep(compactRevision));
+        }
         if (targetRevision > compactRevision && log.submit(LogEntry.newBuilder().setCompactRevision(targetRevision))) {
             submittedRevision = targetRevision;
         }
+    }
+
+    /** Returns the highest target whose compaction is short enough for {@link ListedRevisions}. The next tick continues. */
+    private long findLastRevisionOfStep(long compactRevision) {
+        int index = keys.history.findRevision(compactRevision + 1) + ListedRevisions.MAX_COMPACTED_CHANGE_COUNT / 2;
+        return index < keys.history.getChangeCount() ? keys.history.getRevision(index) : Long.MAX_VALUE;
+    }
+
+    public long getTickDelayMillis() {
+        return Math.min(
+                getSampleDelayMillis(), retention.getTickDelayMillis(clock.getElapsedMillis(), keys.getRevision()));
     }
 
     /**
      * Returns the time until the next sample that matters. A history within {@link NamespaceOptions#getMinHistoryBytes}
      * is compacted only by age, so an unchanged namespace needs no sample before an earlier one expires.
      */
-    public long getTickDelayMillis() {
+    private long getSampleDelayMillis() {
         long compactRevision = Math.max(submittedRevision, keys.getCompactRevision());
         if (samples.isEmpty()
-                || expiredRevision > compactRevision
+                || Math.min(expiredRevision, retention.getRetainedRevision()) > compactRevision
                 || keys.history.getBytesFrom(0) > options.getMinHistoryBytes()) {
             return 0;
         }

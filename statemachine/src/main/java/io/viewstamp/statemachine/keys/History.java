@@ -48,6 +48,10 @@ public final class History {
     /** The sequence number of the change that replaced the result, or one of the two constants. */
     private final LongDeque successors = new LongDeque(0);
 
+    // Each revision from this one on has exactly one change, so its sequence number needs no search.
+    private long firstDenseRevision = Long.MAX_VALUE;
+    private long firstDenseSequence;
+
     /** Creates an empty history; {@code tree} holds the result of each key's last change. */
     History(KeyTree tree) {
         this.tree = tree;
@@ -117,6 +121,12 @@ public final class History {
             replaceSuccessor(replaced, RESULT_IS_CURRENT, revisions.getEndIndex());
         }
         boolean isFirstOfRevision = getChangeCount() == 0 || getRevision(getChangeCount() - 1) != revision;
+        if (!isFirstOfRevision) {
+            firstDenseRevision = Long.MAX_VALUE;
+        } else if (revision - firstDenseRevision != revisions.getEndIndex() - firstDenseSequence) {
+            firstDenseRevision = revision;
+            firstDenseSequence = revisions.getEndIndex();
+        }
         revisions.addLast(revision);
         if (isShared) {
             replacedRecords.addLastByReference(replaced);
@@ -142,6 +152,7 @@ public final class History {
     Change removeLast() {
         long sequence = revisions.getEndIndex() - 1;
         Change change = createChange(sequence, replacedRecords.getOriginal(sequence));
+        firstDenseRevision = Long.MAX_VALUE;
         revisions.removeFrom(sequence);
         replacedRecords.removeLast();
         successors.removeFrom(sequence);
@@ -154,6 +165,13 @@ public final class History {
     /** Updates the change that resulted in {@code record}, unless that change is compacted. */
     private void replaceSuccessor(byte[] record, long oldSuccessor, long newSuccessor) {
         long revision = Records.getModRevision(record);
+        if (revision >= firstDenseRevision) {
+            long sequence = firstDenseSequence + (revision - firstDenseRevision);
+            if (sequence >= revisions.getFirstIndex() && sequence < revisions.getEndIndex()) {
+                successors.set(sequence, newSuccessor);
+            }
+            return;
+        }
         long expected = oldSuccessor;
         int index = findRevision(revision + 1) - 1;
         while (index >= 0 && getRevision(index) == revision) {

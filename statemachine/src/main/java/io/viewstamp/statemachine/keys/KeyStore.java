@@ -200,7 +200,8 @@ public final class KeyStore {
         return previousBytes - heapBytes;
     }
 
-    private void removeRecord(byte[] record) {
+    /** Removes a current record without a change in the history. */
+    public void removeRecord(byte[] record) {
         tree.remove(Records.copyKey(record));
         updateIndexes(record, null);
     }

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the revisions of paged lists readable on this replica after an automatic compaction has passed them. Of the
  * compacted changes it keeps only the first of each key after each such revision, so overwrites of the same keys cost
- * nothing more, and no write waits for a list. It is not replicated, and no execution reads it.
+ * nothing more. It is not replicated, and no execution reads it.
  */
 public final class ListedRevisions {
     /** Bounds the time of one compaction. A larger one ends the lists. */
-    private static final int MAX_COMPACTED_CHANGE_COUNT = 128 * 1024;
+    static final int MAX_COMPACTED_CHANGE_COUNT = 128 * 1024;
 
     /** The heap of a key's objects and of its entry in the map. */
     private static final int KEY_OVERHEAD_BYTES = 160;
@@ -31,6 +31,9 @@ public final class ListedRevisions {
     public interface Readers {
         /** Returns the revisions at which a list may request a further page. */
         NavigableSet<Long> getListedRevisions();
+
+        /** Returns those whose reader is known to want a further page. They may take twice {@link #getMaxBytes}. */
+        Set<Long> getContinuedRevisions();
 
         long getMaxBytes();
     }
@@ -62,6 +65,10 @@ public final class ListedRevisions {
     private @Nullable Readers readers;
     private long heapBytes;
 
+    // The maxima since the revisions were last empty. A limit that shrinks must not end a continued list.
+    private long peakLimitBytes;
+    private long peakVersionBytes;
+
     ListedRevisions(KeyStore keys) {
         this.keys = keys;
     }
@@ -82,6 +89,13 @@ public final class ListedRevisions {
         return heapBytes;
     }
 
+    /** Returns the heap bytes if the whole history were compacted, and each of its changes were the first of its key. */
+    public long estimateBytesAfterCompaction() {
+        return heapBytes
+                + keys.history.getBytesFrom(0)
+                + (long) (KEY_OVERHEAD_BYTES - History.CHANGE_OVERHEAD_BYTES) * keys.history.getChangeCount();
+    }
+
     /** Must precede each compaction that no client has asked for. */
     public void beforeCompaction(long targetRevision) {
         if (readers == null) {
@@ -91,15 +105,22 @@ public final class ListedRevisions {
         retainRevisions(listed);
         revisions.addAll(listed.subSet(keys.getCompactRevision(), targetRevision));
         if (revisions.isEmpty()) {
+            clear();
             return;
         }
         int startIndex = keys.history.findRevision(Math.max(keys.getCompactRevision(), revisions.first()) + 1);
         int endIndex = keys.history.findRevision(targetRevision + 1);
         long maxBytes = readers.getMaxBytes();
+        peakLimitBytes = Math.max(peakLimitBytes, maxBytes);
         boolean fits = endIndex - startIndex <= MAX_COMPACTED_CHANGE_COUNT;
+        boolean hasOnlyContinuedLists = false;
         for (int index = startIndex; fits && index < endIndex; index++) {
             addChange(index);
-            fits = heapBytes <= maxBytes;
+            if (heapBytes > maxBytes && !hasOnlyContinuedLists) {
+                hasOnlyContinuedLists = true;
+                retainRevisions(readers.getContinuedRevisions());
+            }
+            fits = !revisions.isEmpty() && heapBytes / 2 - peakVersionBytes <= peakLimitBytes;
         }
         if (!fits) {
             clear();
@@ -109,6 +130,9 @@ public final class ListedRevisions {
     private void addChange(int index) {
         long revision = keys.history.getRevision(index);
         byte[] key = Records.copyKey(keys.history.getKeyRecord(index));
+        if (revision <= revisions.first()) {
+            return;
+        }
         ChangedKey changed = changedKeys.computeIfAbsent(key, _ -> new ChangedKey());
         changed.existsAtCompactRevision = !keys.history.isDeletion(index);
         if (changed.versions.isEmpty()
@@ -116,6 +140,7 @@ public final class ListedRevisions {
             Version version = new Version(revision, keys.history.getReplacedRecord(index));
             changed.versions.add(version);
             heapBytes += estimateHeapBytes(key, version);
+            peakVersionBytes = Math.max(peakVersionBytes, estimateHeapBytes(key, version));
         }
     }
 
@@ -157,6 +182,8 @@ public final class ListedRevisions {
         revisions.clear();
         changedKeys.clear();
         heapBytes = 0;
+        peakLimitBytes = 0;
+        peakVersionBytes = 0;
     }
 
     Overlay openOverlay(KeyRange range, long revision, boolean descending) {

@@ -16,7 +16,7 @@ public final class Effects {
 
     public final List<Session> endedSessions = new ArrayList<>();
 
-    public @Nullable Session openedSession;
+    public final List<Session> openedSessions = new ArrayList<>();
 
     public @Nullable HoldLimit holdLimit;
 
@@ -29,6 +29,6 @@ public final class Effects {
         keyChangeCount = 0;
         grants.clear();
         endedSessions.clear();
-        openedSession = null;
+        openedSessions.clear();
     }
 }

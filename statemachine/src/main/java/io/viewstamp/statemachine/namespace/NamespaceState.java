@@ -1,9 +1,12 @@
 package io.viewstamp.statemachine.namespace;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.HeapSizes;
@@ -39,10 +42,12 @@ public final class NamespaceState implements FeatureLevelSource {
     public final AllocationLimit allocationLimit = new AllocationLimit(this);
     public final LockDelays lockDelays = new LockDelays(this, keys, sessions, elections);
     public final LockWait lockWait = new LockWait(this);
+    public final SequencedImport sequencedImport = new SequencedImport(this);
     public final HeapDiscount heapDiscount = new HeapDiscount(this, this::estimateHeapDiscount);
     public NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     public Settings settings = Settings.getDefaultInstance();
     public long quotaBytes;
+    public NamespaceConfiguration configuration = NamespaceConfiguration.getDefaultInstance();
 
     public final SettingsVersion settingsVersion = new SettingsVersion();
 
@@ -106,6 +111,9 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setSessionCount(sessions.getSessions().size())
                 .addAllShardSets(shardSets.getNames());
         HolderReport.addFields(this, info);
+        if (!Configurations.isEmpty(configuration)) {
+            info.setConfiguration(configuration);
+        }
         return info;
     }
 
@@ -164,6 +172,18 @@ public final class NamespaceState implements FeatureLevelSource {
         }
     }
 
+    /** The session counts toward the limit of {@code clientId}, unless that is 0. */
+    public Session openSession(OpenSessionRequest request, long opNumber, long clientId) {
+        long maxOwnedCount = configuration.getSessionsPerClient();
+        long ownerId = maxOwnedCount == 0 ? 0 : clientId;
+        Session session = shardSets.incarnations.executeWithNextNumber(
+                opNumber,
+                keys.getRevision(),
+                generation -> sessions.openSession(request, generation, ownerId, maxOwnedCount));
+        effects.openedSessions.add(session);
+        return session;
+    }
+
     public SessionInfo.Builder describeSession(Session session, long remainingMillis) {
         return SessionInfo.newBuilder()
                 .setSessionId(session.id)
@@ -177,10 +197,12 @@ public final class NamespaceState implements FeatureLevelSource {
         return keys.getHeapBytes()
                 + (long) sessions.getSessions().size() * HeapSizes.SESSION_BYTES
                 + (long) sessions.getSecretHashCount() * HeapSizes.SECRET_HASH_BYTES
+                + (long) sessions.getOwnedSessionCount() * HeapSizes.SESSION_OWNER_BYTES
                 + acquisitions.estimateHeapBytes()
                 + HeapSizes.estimateElections(
                         elections.getStoredBytes(), elections.getElectionCount(), shardSets.getShardSetCount())
                 + clients.estimateHeapBytes()
+                + sequencedImport.estimateHeapBytes()
                 - heapDiscount.getBytes();
     }
 

@@ -22,6 +22,12 @@ final class DecisionWriter {
 
     private static final long STANDBY_INTERVAL_MILLIS = 20;
 
+    /** After an owner has failed, new standbys would delay the grants of its shards in the nodes and in the successors. */
+    private static final long FAILURE_STANDBY_DELAY_MILLIS = 250;
+
+    /** Keeps a series of failures from postponing standbys for more than a quarter of the time. */
+    private static final long MIN_STANDBY_DELAY_INTERVAL_MILLIS = 4 * FAILURE_STANDBY_DELAY_MILLIS;
+
     private enum Step {
         /** No handoff is intended, or it has not started. */
         NONE,
@@ -38,6 +44,7 @@ final class DecisionWriter {
     private @Nullable Standbys standbys;
 
     private long nextStandbyIntervalMillis = Long.MIN_VALUE;
+    private long nextStandbyDelayMillis = Long.MIN_VALUE;
 
     DecisionWriter(Placement placement) {
         this.placement = placement;
@@ -77,6 +84,12 @@ final class DecisionWriter {
         limit.countMoves(shard);
         if (standbys != null) {
             standbys.recordFailure(shard, formerView, nowMillis);
+            boolean hasOwnerFailed =
+                    formerView.ownerId() != 0 && !formerView.isReleaseRequested() && shard.view.ownerId() == 0;
+            if (hasOwnerFailed && nowMillis >= nextStandbyDelayMillis) {
+                nextStandbyDelayMillis = nowMillis + MIN_STANDBY_DELAY_INTERVAL_MILLIS;
+                nextStandbyIntervalMillis = nowMillis + FAILURE_STANDBY_DELAY_MILLIS;
+            }
         }
     }
 
@@ -148,7 +161,7 @@ final class DecisionWriter {
         boolean isPrepared = shard.view.isPrepared(shard.getAssigneeId());
         Step step;
         limit.removeWaitingShard(shard);
-        if (shard.isSettled()) {
+        if (shard.isSettled() || (assignee == null && canPredecessorKeep(shard))) {
             step = Step.NONE;
         } else if (shard.view.ownerId() == 0 || shard.isReleasing() || assignee == null) {
             step = Step.RELEASE;
@@ -164,6 +177,17 @@ final class DecisionWriter {
         shard.isHandoffStarted = step == Step.PREPARE;
         pacer.setReady(shard, step == Step.PREPARE && isPrepared);
         return step;
+    }
+
+    /** A worker's maximum limits its latest member, so a predecessor keeps a shard for which no worker has capacity. */
+    private boolean canPredecessorKeep(PlannedShard shard) {
+        PlannedWorker worker = placement.findWorker(shard.view.getOwnerWorkerId());
+        return worker != null
+                && shard.isServed()
+                && !shard.view.isOwnerLeaving()
+                && shard.view.ownerId() != worker.view.memberId()
+                && shard.index < placement.getShardCount()
+                && worker.isAtLeast(Availability.BACKING_OFF);
     }
 
     /** The state machine starts no preparation on a worker that is backing off. */

@@ -40,6 +40,14 @@ final class LoadPlanner {
         return placement.hasLoads;
     }
 
+    /**
+     * Returns the value of {@code has_loads} for the log. It stays false until the first review, so that a later primary also
+     * makes that review without waiting for a lasting imbalance.
+     */
+    boolean hasReviewedLoads() {
+        return hasLoads() && initialReviewMillis == SetPlanner.NEVER;
+    }
+
     /** Requires a report of the shard's owner, and an {@code index} below the set's {@code shardCount}. */
     void recordLoad(int index, float load, int shardCount, long nowMillis) {
         if (!hasLoads()) {

@@ -143,7 +143,8 @@ final class Placement {
         if (formerTarget != null) {
             formerTarget.targetedIndexes.remove(shard.index);
         }
-        shard.view = view;
+        PlannedWorker assignee = findWorker(view.assigneeId());
+        shard.view = assignee == null ? view : assignee.shareView(view);
         PlannedWorker target = findWorker(shard.getTargetId());
         if (target != null) {
             target.targetedIndexes.add(shard.index);

@@ -74,6 +74,9 @@ public final class PlanScheduler implements ShardSetObserver {
     private boolean isRoundScheduled;
     private boolean isStopped;
 
+    /** A shard that has changed since the last scheduled round has no owner. */
+    private boolean hasFreeShard;
+
     public PlanScheduler(ServiceContext context, NamespaceState state, LogWriter log, SessionTimers sessionTimers) {
         this.context = context;
         this.state = state;
@@ -94,6 +97,7 @@ public final class PlanScheduler implements ShardSetObserver {
     @Override
     public void onShardChanged(ManagedShardSet shardSet, int index) {
         markChanged(shardSet).changedIndexes.set(index);
+        hasFreeShard |= shardSet.elections.get(index).leader == null;
     }
 
     @Override
@@ -138,7 +142,7 @@ public final class PlanScheduler implements ShardSetObserver {
         startIfEnabled();
         if (hasWork() && !isRoundScheduled) {
             isRoundScheduled = true;
-            context.runAtIterationEnd(this::runScheduledRound);
+            context.runAtIterationEnd(this::runRoundOrDefer);
         }
     }
 
@@ -156,8 +160,9 @@ public final class PlanScheduler implements ShardSetObserver {
                 ? null
                 : findFollower(state.shardSets.getShardSets(session).get(report.getShardSet()));
         if (session != null && follower != null) {
+            boolean hadLoads = follower.planner.loads.hasLoads();
             follower.passLoads(session, report, getNowMillis());
-            if (follower.planner.loads.hasLoads() != follower.hasLoggedLoads) {
+            if (follower.planner.loads.hasLoads() != hadLoads) {
                 dueSets.add(follower);
             }
         }
@@ -258,8 +263,18 @@ public final class PlanScheduler implements ShardSetObserver {
                 && rejectedPlan == null;
     }
 
+    /** The output of an iteration leaves after this call, so a round that frees no shard would only delay its grants. */
+    private void runRoundOrDefer() {
+        if (hasFreeShard) {
+            runScheduledRound();
+        } else {
+            context.runInNextIteration(this::runScheduledRound);
+        }
+    }
+
     private void runScheduledRound() {
         isRoundScheduled = false;
+        hasFreeShard = false;
         runRound();
     }
 
@@ -300,8 +315,8 @@ public final class PlanScheduler implements ShardSetObserver {
             SetFollower follower = dueSets.removeFirst();
             List<ShardDecision> decisions =
                     follower.planner.plan(nowMillis, MAX_PENDING_DECISIONS - pendingDecisionCount);
-            if (!decisions.isEmpty() || follower.planner.loads.hasLoads() != follower.hasLoggedLoads) {
-                follower.hasLoggedLoads = follower.planner.loads.hasLoads();
+            if (!decisions.isEmpty() || follower.planner.loads.hasReviewedLoads() != follower.hasLoggedLoads) {
+                follower.hasLoggedLoads = follower.planner.loads.hasReviewedLoads();
                 plan.addShardSets(ShardSetPlan.newBuilder()
                         .setHasLoads(follower.hasLoggedLoads)
                         .setShardSet(follower.shardSet.name)

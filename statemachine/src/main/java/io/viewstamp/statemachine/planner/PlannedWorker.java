@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -57,10 +58,18 @@ final class PlannedWorker {
     /** Its {@link #total} lists the worker among those whose rank depends on it. */
     boolean isListedInTotal;
 
+    private ShardView lastShardView = ShardView.UNASSIGNED;
+
     PlannedWorker(WorkerView view, WorkerOrder order) {
         this.view = view;
         this.weight = view.capacity().weight();
         this.order = order;
+    }
+
+    /** Shards that one entry has granted to this worker have equal views, which take more than half of the planner's heap. */
+    ShardView shareView(ShardView shardView) {
+        lastShardView = shardView.equals(lastShardView) ? lastShardView : shardView;
+        return lastShardView;
     }
 
     long getId() {

@@ -17,6 +17,9 @@ final class ReleasePacer {
     /** After this time the next round starts although releases are outstanding. */
     private static final long ROUND_TIMEOUT_MILLIS = 100;
 
+    /** A pause as long as the round follows it, up to this time. The routers' updates then precede the next releases. */
+    private static final long MAX_PAUSE_MILLIS = 10;
+
     /** A worker's quota per round is at least its ready shards divided by this. */
     private static final int MAX_ROUND_COUNT = 256;
 
@@ -25,7 +28,10 @@ final class ReleasePacer {
     /** The outstanding releases of the last round. */
     private IntSet releasingIndexes = new IntOpenHashSet(0);
 
-    private long roundEndMillis;
+    private long roundStartMillis;
+
+    /** The end of the pause after the last round; {@link SetPlanner#NEVER} until its releases have ended. */
+    private long pauseEndMillis = Long.MIN_VALUE;
 
     /** Doubles with each round that times out, because slow releases are bound by the application and not by queues. */
     private int slowReleaseQuota = 1;
@@ -43,7 +49,8 @@ final class ReleasePacer {
 
     /** Returns true if shards are ready, or the last round has neither ended nor timed out. */
     boolean isActive(long nowMillis) {
-        return !readyShards.isEmpty() || (!releasingIndexes.isEmpty() && nowMillis < roundEndMillis);
+        return !readyShards.isEmpty()
+                || (!releasingIndexes.isEmpty() && nowMillis < roundStartMillis + ROUND_TIMEOUT_MILLIS);
     }
 
     void onReleaseEnded(int index) {
@@ -52,6 +59,9 @@ final class ReleasePacer {
 
     /** Returns up to {@code maxCount} shards to release now. */
     List<PlannedShard> selectReleases(long nowMillis, int maxCount) {
+        if (releasingIndexes.isEmpty() && pauseEndMillis == SetPlanner.NEVER) {
+            pauseEndMillis = nowMillis + Math.min(nowMillis - roundStartMillis, MAX_PAUSE_MILLIS);
+        }
         if (readyShards.isEmpty() || maxCount == 0 || nowMillis < getNextRoundMillis()) {
             return List.of();
         }
@@ -73,7 +83,8 @@ final class ReleasePacer {
             }
         }
         selected.forEach(readyShards::remove);
-        roundEndMillis = nowMillis + ROUND_TIMEOUT_MILLIS;
+        roundStartMillis = nowMillis;
+        pauseEndMillis = SetPlanner.NEVER;
         if (readyShards.isEmpty()) {
             // A hash set keeps the largest table that it ever had.
             readyShards = new LinkedHashSet<>();
@@ -98,6 +109,6 @@ final class ReleasePacer {
         if (readyShards.isEmpty()) {
             return SetPlanner.NEVER;
         }
-        return releasingIndexes.isEmpty() ? Long.MIN_VALUE : roundEndMillis;
+        return releasingIndexes.isEmpty() ? pauseEndMillis : roundStartMillis + ROUND_TIMEOUT_MILLIS;
     }
 }

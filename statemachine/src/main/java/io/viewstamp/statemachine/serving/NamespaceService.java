@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
@@ -17,6 +18,7 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.commands.LogExecutor;
@@ -31,6 +33,7 @@ import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.RenewalRecord;
+import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.snapshot.NamespaceSnapshot;
 import io.viewstamp.statemachine.snapshot.SnapshotMeter;
 import io.viewstamp.statemachine.work.WorkBudget;
@@ -40,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +81,11 @@ public final class NamespaceService implements GroupService {
             @Override
             public NavigableSet<Long> getListedRevisions() {
                 return pins.getListedRevisions();
+            }
+
+            @Override
+            public Set<Long> getContinuedRevisions() {
+                return pins.getContinuedLists().getRevisions();
             }
 
             @Override
@@ -183,8 +192,8 @@ public final class NamespaceService implements GroupService {
 
     /** Applies the effects of the last entry to the timers that each replica keeps on its own clock. */
     private void updateLocalTimers() {
-        if (state.effects.openedSession != null) {
-            renewalRecord.onSessionOpened(state.effects.openedSession);
+        for (Session session : state.effects.openedSessions) {
+            renewalRecord.onSessionOpened(session);
         }
         HoldLimit limit = state.effects.holdLimit;
         Hold hold = limit == null ? null : state.elections.findHold(limit.getHoldId());
@@ -277,6 +286,11 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public long getReadLeaseMillis() {
+        return state.configuration.getReadLeaseMillis();
+    }
+
+    @Override
     public boolean tryHandle(ClientRequest request, Caller caller) {
         try {
             validateRequest(request, caller);
@@ -291,6 +305,15 @@ public final class NamespaceService implements GroupService {
         } catch (RequestException exception) {
             caller.sendFailure(request.id(), exception.getFailure());
         }
+        return true;
+    }
+
+    @Override
+    public boolean tryReadRecord(GetBatch batch, int index) {
+        if (!applyQueue.isEmpty() || !state.isActive()) {
+            return false;
+        }
+        Reads.readRecord(state.keys, batch, index);
         return true;
     }
 
@@ -388,6 +411,11 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public NamespaceConfiguration getConfiguration() {
+        return state.configuration;
+    }
+
+    @Override
     public NamespaceInfo getInfo() {
         return state.getInfo(context.getNanoTime(), true);
     }
@@ -436,6 +464,11 @@ public final class NamespaceService implements GroupService {
     @Override
     public long getHistoryBytes() {
         return state.keys.getHistoryHeapBytes() + state.keys.listedRevisions.getHeapBytes();
+    }
+
+    @Override
+    public boolean isDelayingPutsForList() {
+        return primary != null && primary.isDelayingPutsForList();
     }
 
     @Override

@@ -23,6 +23,7 @@ import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.statemachine.commands.Transaction;
 import io.viewstamp.statemachine.keys.KeyReader;
+import io.viewstamp.statemachine.keys.KeyStore;
 import io.viewstamp.statemachine.keys.PageRead;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -211,11 +212,14 @@ final class Reads {
 
     private GetBatch.Result readRecords(GetBatch batch) {
         for (int index = 0; index < batch.getSize(); index++) {
-            batch.setRecord(
-                    index,
-                    state.keys.tree.get(batch.getKeyBytes(), batch.getKeyOffset(index), batch.getKeyOffset(index + 1)));
+            readRecord(state.keys, batch, index);
         }
-        return batch.createResult(state.keys.getRevision());
+        return batch.createResult();
+    }
+
+    static void readRecord(KeyStore keys, GetBatch batch, int index) {
+        byte[] record = keys.tree.get(batch.getKeyBytes(), batch.getKeyOffset(index), batch.getKeyOffset(index + 1));
+        batch.setRecord(index, record, keys.getRevision());
     }
 
     private void answerRead(UnconfirmedRequest read) {
@@ -283,6 +287,7 @@ final class Reads {
             case GET_SETTINGS ->
                 response.setGetSettings(NamespaceSettings.newBuilder()
                         .setQuotaBytes(state.quotaBytes)
+                        .setConfiguration(state.configuration)
                         .addAllShardSets(StoredShardSets.exportSets(state.shardSets)));
             case LIST_ELECTIONS ->
                 response.setListElections(

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.serving;
 
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -18,6 +19,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.WritePriority;
+import io.viewstamp.statemachine.admission.DeferredRegistrations;
 import io.viewstamp.statemachine.admission.ResultEvictor;
 import io.viewstamp.statemachine.admission.WriteAdmission;
 import io.viewstamp.statemachine.codec.ClientRequest;
@@ -68,6 +70,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final LogWriter log;
 
     private final WriteAdmission admission;
+    private final DeferredRegistrations deferredRegistrations;
     private final TicketTable tickets;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
@@ -108,13 +111,15 @@ final class WriteProcessor implements PrimaryInputs {
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions, state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, state, context, clock, log, renewalRecord);
-        this.compactor = new Compactor(state.keys, pins, options, clock, log);
+        this.compactor =
+                new Compactor(state.keys, pins, options, clock, log, () -> state.configuration.getHistoryMillis());
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
         this.planScheduler = new PlanScheduler(context, state, log, sessionTimers);
+        this.deferredRegistrations = new DeferredRegistrations(context);
         this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
-        this.admission = new WriteAdmission(context, state, log, clock, upgrade::getLoggedLevel);
+        this.admission = new WriteAdmission(context, state, log, clock, pins, upgrade::getLoggedLevel);
         this.lastProbeMillis = clock.getMillis();
     }
 
@@ -131,6 +136,10 @@ final class WriteProcessor implements PrimaryInputs {
     @Override
     public int getLoggedFeatureLevel() {
         return upgrade.getLoggedLevel();
+    }
+
+    boolean isDelayingPutsForList() {
+        return admission.isDelayingPutsForList();
     }
 
     TicketTable getTickets() {
@@ -241,6 +250,7 @@ final class WriteProcessor implements PrimaryInputs {
         Failure ticketRefusal = tickets.admitWrite(decoded);
         if (decoded instanceof ClientRequest.Put put
                 && ticketRefusal == null
+                && !deferredRegistrations.containsClient(put.write().clientId())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0
                 && admission.tryAdmitKeyWrite(put.write(), caller)) {
             checkSubmitted(log.submit(put, caller));
@@ -251,8 +261,20 @@ final class WriteProcessor implements PrimaryInputs {
         Request request = decoded.toMessage();
         FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
         Command command = request.getWrite().getCommand();
+        long clientId = request.getWrite().getClientId();
+        if (command.hasRegisterClient() && clientId == 0 && shouldDeferRegistration()) {
+            caller.send(Response.newBuilder()
+                    .setId(request.getId())
+                    .setWrite(CommandResult.newBuilder()
+                            .setRevision(state.keys.getRevision())
+                            .setClientId(deferredRegistrations.addClient()))
+                    .build());
+            return true;
+        }
         LogEntry.Builder entry = LogEntry.newBuilder()
                 .setWrite(request.getWrite())
+                .setRegistersClient(deferredRegistrations.containsClient(clientId)
+                        && !CommandHandlers.getHandler(command).isLifecycleHandler())
                 .setClientTimeoutMillis(resultEvictor.getUnloggedTimeoutMillis(
                         request.getWrite().getClientId(), request.getTimeoutMillis()));
         CommandHandlers.getHandler(command).completeEntry(command, entry, this);
@@ -265,11 +287,21 @@ final class WriteProcessor implements PrimaryInputs {
             return false;
         }
         checkSubmitted(log.submit(entry.build(), decoded, caller));
+        if (entry.getRegistersClient()) {
+            deferredRegistrations.removeClient(clientId);
+        }
         admission.onAppended(log.getLastOpNumber());
         resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
         countRevocation(command, 1);
         tickets.onAppended(decoded, log.getLastOpNumber());
         return true;
+    }
+
+    /** A registration frees nothing, so it must not take the part of the log that is reserved for releases. */
+    private boolean shouldDeferRegistration() {
+        return state.isActive()
+                && upgrade.getLoggedLevel() >= FeatureLevel.DEFERRED_REGISTRATIONS
+                && !context.admitsWrite(WritePriority.COORDINATION, 0);
     }
 
     /**
@@ -392,7 +424,7 @@ final class WriteProcessor implements PrimaryInputs {
         if (command.hasRevokeSession() || command.getManageShardSet().hasEvict()) {
             limitHold(opNumber);
         }
-        sessionTimers.onApplied(entry, state.effects.openedSession, state.effects.endedSessions);
+        sessionTimers.onApplied(entry, state.effects.openedSessions, state.effects.endedSessions);
         ClientRequest request = submission.request();
         Caller caller = submission.caller();
         if (request != null && caller != null) {

@@ -41,6 +41,9 @@ public final class RenewalRecord {
 
     private boolean wasExpiryPostponed;
 
+    /** The record's clock at the first of the latest consecutive notes with postponed expiry. */
+    private long postponementStartNanos;
+
     public RenewalRecord(ServiceContext context, SessionTable sessions, FeatureLevelSource features) {
         this.context = context;
         this.sessions = sessions;
@@ -81,6 +84,9 @@ public final class RenewalRecord {
 
     void recordNote(RenewalNote note) {
         advanceClock();
+        if (!wasExpiryPostponed) {
+            postponementStartNanos = clockNanos;
+        }
         wasExpiryPostponed = note.getIsExpiryPostponed();
         for (int index = 0; index < note.getSessionIdsCount(); index++) {
             Session session = sessions.findSession(note.getSessionIds(index), 0);
@@ -90,12 +96,24 @@ public final class RenewalRecord {
         }
     }
 
-    /** A new primary serves. The renewals that waited for its predecessor are in no record. */
+    /**
+     * A new primary serves. The renewals that waited for its predecessor are in no record, so the ages exclude a
+     * postponement that lasted until the view change. One as long as an outage restarts them.
+     */
     void onViewStarted() {
         advanceClock();
-        if (wasExpiryPostponed) {
-            wasExpiryPostponed = false;
+        if (!wasExpiryPostponed) {
+            return;
+        }
+        wasExpiryPostponed = false;
+        long postponedNanos = clockNanos - postponementStartNanos;
+        if (postponedNanos > MIN_OUTAGE_NANOS) {
             restart();
+            return;
+        }
+        restartNanos = Math.min(clockNanos, restartNanos + postponedNanos);
+        for (Session session : sessions.getSessions()) {
+            session.notedNanos = Math.min(clockNanos, session.notedNanos + postponedNanos);
         }
     }
 

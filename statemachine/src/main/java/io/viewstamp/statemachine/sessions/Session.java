@@ -16,6 +16,9 @@ public final class Session {
     /** Null unless an agent may end the session. Never modified. */
     final byte @Nullable [] secretHash;
 
+    /** The client toward whose limit the session counts, or 0. */
+    final long ownerId;
+
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
 
@@ -36,7 +39,8 @@ public final class Session {
 
     boolean hasEnded;
 
-    Session(long id, long generation, long ttlMillis, ByteString secretHash) {
+    Session(long id, long generation, long ttlMillis, ByteString secretHash, long ownerId) {
+        this.ownerId = ownerId;
         this.id = id;
         this.generation = generation;
         this.ttlMillis = ttlMillis;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sessions of a namespace, and the replicated value of the clock against which they expire. */
 public final class SessionTable {
-    private static final int MAX_SESSION_COUNT = 1_000_000;
+    public static final int MAX_SESSION_COUNT = 1_000_000;
 
     /** The sessions in the order of opening, which a snapshot preserves. */
     private final OrderedSessions orderedSessions = new OrderedSessions();
@@ -29,6 +29,7 @@ public final class SessionTable {
     private final Long2ObjectOpenHashMap<Session> longSessions = new Long2ObjectOpenHashMap<>(0);
     private final TreeMap<Long, Integer> sessionCountsByTtl = new TreeMap<>();
 
+    private final SessionOwners owners = new SessionOwners();
     private int idleSessionCount;
     private int secretHashCount;
     public long nextSessionId = 1;
@@ -54,6 +55,10 @@ public final class SessionTable {
 
     public int getSecretHashCount() {
         return secretHashCount;
+    }
+
+    public int getOwnedSessionCount() {
+        return owners.getOwnedSessionCount();
     }
 
     boolean hasIdleSessions() {
@@ -86,7 +91,8 @@ public final class SessionTable {
         return new RequestException(FailureCode.SESSION_NOT_FOUND, "session_id=" + id + " has ended or never existed");
     }
 
-    public Session openSession(OpenSessionRequest request, long generation) {
+    /** The session counts toward {@code maxOwnedCount} unless {@code ownerId} is 0. */
+    public Session openSession(OpenSessionRequest request, long generation, long ownerId, long maxOwnedCount) {
         long id = request.getSessionId();
         if (sessions.containsKey(id)) {
             throw new RequestException(FailureCode.ALREADY_EXISTS, "session_id=" + id + " is in use");
@@ -95,10 +101,11 @@ public final class SessionTable {
             throw new RequestException(
                     FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + MAX_SESSION_COUNT + " sessions");
         }
+        owners.checkLimit(ownerId, maxOwnedCount);
         while (id == 0 || sessions.containsKey(id)) {
             id = nextSessionId++;
         }
-        Session session = new Session(id, generation, request.getTtlMillis(), request.getSecretHash());
+        Session session = new Session(id, generation, request.getTtlMillis(), request.getSecretHash(), ownerId);
         addSession(session);
         return session;
     }
@@ -108,6 +115,7 @@ public final class SessionTable {
             throw new IllegalStateException("session_id=" + added.id + " is added twice");
         }
         orderedSessions.addLast(added);
+        owners.countSession(added, 1);
         secretHashCount += added.secretHash == null ? 0 : 1;
         if (added.ttlMillis > Limits.MAX_DELETION_WAIT_MILLIS) {
             longSessions.put(added.id, added);
@@ -133,6 +141,7 @@ public final class SessionTable {
     public void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
+        owners.countSession(session, -1);
         secretHashCount -= session.secretHash == null ? 0 : 1;
         longSessions.remove(session.id);
         earlierLockSessionIds.remove(session.id);
@@ -196,6 +205,7 @@ public final class SessionTable {
                         .setGeneration(captured[index].generation)
                         .setTtlMillis(captured[index].ttlMillis)
                         .setSecretHash(captured[index].getSecretHash())
+                        .setOwnerId(captured[index].ownerId)
                         .setReacquisitionRevision(reacquisitionRevisions[index])
                         .setConfirmationNumber(confirmationNumbers[index])
                         .setConfirmedKeyBits(confirmedKeyBits[index])
@@ -212,8 +222,12 @@ public final class SessionTable {
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {
-            Session session =
-                    new Session(state.getId(), state.getGeneration(), state.getTtlMillis(), state.getSecretHash());
+            Session session = new Session(
+                    state.getId(),
+                    state.getGeneration(),
+                    state.getTtlMillis(),
+                    state.getSecretHash(),
+                    state.getOwnerId());
             session.idleSinceMillis = state.getIdleSinceMillis();
             session.reacquisitionRevision = state.getReacquisitionRevision();
             session.confirmationNumber = state.getConfirmationNumber();

@@ -237,15 +237,15 @@ public final class SessionTimers {
         return Math.clamp(timers.get(session.id).deadlineMillis - clock.getMillis(), 0, session.ttlMillis);
     }
 
-    public void onApplied(LogEntry entry, @Nullable Session openedSession, List<Session> endedSessions) {
+    public void onApplied(LogEntry entry, List<Session> openedSessions, List<Session> endedSessions) {
         isMarkPending &= !entry.hasMarkSessionsIdle();
         for (SessionRef reference : entry.getMarkLateSessions().getSessionsList()) {
             if (sessions.findSession(reference) != null) {
                 timers.get(reference.getSessionId()).isMarkPending = false;
             }
         }
-        if (openedSession != null) {
-            addTimer(openedSession, clock.getMillis());
+        for (Session session : openedSessions) {
+            addTimer(session, clock.getMillis());
         }
         for (Session session : endedSessions) {
             Timer timer = timers.remove(session.id);

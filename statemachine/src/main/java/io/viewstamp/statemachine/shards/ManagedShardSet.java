@@ -93,7 +93,7 @@ public final class ManagedShardSet extends ShardSet {
                     shardSet.workers.createWorker(member.settings, Worker.Capacity.of(request), session.id), member);
         }
         for (Election election : shardSet.elections) {
-            election.shardSet = shardSet;
+            shardSet.table.elections.transferShard(election, shardSet);
             Shard shard = shardSet.assignment.shards.get(election.shardIndex);
             if (election.leader != null && election.isReleaseRequested) {
                 shardSet.handoffs.startReleaseTimer(shard, shardSet.getMember(election.leader));

@@ -36,15 +36,18 @@ public final class Shard {
     /** The assignee has declined the shard, and no decision has followed. */
     boolean isDeclined;
 
-    // ShardHandoffs changes these.
+    /** {@link ShardHandoffs} changes this. */
+    private Handoff handoff = Handoff.NONE;
 
-    /** The consecutive grants that ended in a failure. */
-    int failureCount;
-
-    ShardState.Phase phase = ShardState.Phase.NORMAL;
-
-    /** Ends the phase. */
-    LoggedTimers.@Nullable Timer timer;
+    /**
+     * Nearly all shards share {@link #NONE}, which saves 8 bytes each.
+     *
+     * @param timer ends the phase
+     * @param failureCount the consecutive grants that ended in a failure
+     */
+    private record Handoff(ShardState.Phase phase, LoggedTimers.@Nullable Timer timer, int failureCount) {
+        static final Handoff NONE = new Handoff(ShardState.Phase.NORMAL, null, 0);
+    }
 
     Shard(int index) {
         this.index = index;
@@ -52,5 +55,31 @@ public final class Shard {
 
     public boolean isAssignedTo(@Nullable Worker worker) {
         return worker != null && worker.equals(assignee);
+    }
+
+    ShardState.Phase getPhase() {
+        return handoff.phase;
+    }
+
+    LoggedTimers.@Nullable Timer getTimer() {
+        return handoff.timer;
+    }
+
+    int getFailureCount() {
+        return handoff.failureCount;
+    }
+
+    void setPhase(ShardState.Phase phase, LoggedTimers.@Nullable Timer timer) {
+        setHandoff(phase, timer, handoff.failureCount);
+    }
+
+    void setFailureCount(int failureCount) {
+        setHandoff(handoff.phase, handoff.timer, failureCount);
+    }
+
+    private void setHandoff(ShardState.Phase phase, LoggedTimers.@Nullable Timer timer, int failureCount) {
+        handoff = phase == ShardState.Phase.NORMAL && timer == null && failureCount == 0
+                ? Handoff.NONE
+                : new Handoff(phase, timer, failureCount);
     }
 }

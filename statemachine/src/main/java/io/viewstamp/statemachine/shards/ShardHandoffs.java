@@ -79,7 +79,7 @@ final class ShardHandoffs {
             ShardMember owner = shardSet.getMember(election.leader);
             owner.ownedShardCount++;
             owner.releasingShardCount += election.isReleaseRequested ? 1 : 0;
-            owner.stuckShardCount += shard.phase == ShardState.Phase.STUCK ? 1 : 0;
+            owner.stuckShardCount += shard.getPhase() == ShardState.Phase.STUCK ? 1 : 0;
         } else if (election.hold != null) {
             shardSet.heldShardCount++;
         }
@@ -97,7 +97,7 @@ final class ShardHandoffs {
         if (worker != null
                 && worker.member != null
                 && worker.member.ownedShardCount < worker.capacity.maxShards()
-                && shard.phase != ShardState.Phase.DELAYED
+                && shard.getPhase() != ShardState.Phase.DELAYED
                 && election.isFree()
                 && shardSet.assignment.mayGrant(shard)
                 && !table.elections.areGrantsSuspended()) {
@@ -151,7 +151,7 @@ final class ShardHandoffs {
         table.replayCost.chargeScan(owner.ownedShardCount);
         for (Election election : shardSet.getOwnedShards(owner.session)) {
             Shard shard = shardSet.assignment.shards.get(election.shardIndex);
-            if (shard.phase == ShardState.Phase.RELEASING && shard.timer == null) {
+            if (shard.getPhase() == ShardState.Phase.RELEASING && shard.getTimer() == null) {
                 endPhase(shard);
             }
         }
@@ -166,13 +166,13 @@ final class ShardHandoffs {
                 && !election.isReleaseRequested
                 && owner.worker != null;
         boolean hasFailed = reason == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
-                || (isUnexplained && shard.phase == ShardState.Phase.REGRANTED);
+                || (isUnexplained && shard.getPhase() == ShardState.Phase.REGRANTED);
         if (election.isReleaseRequested) {
             recordRelease(owner);
         }
         table.elections.endGrant(election);
         owner.ownedShardCount--;
-        owner.stuckShardCount -= shard.phase == ShardState.Phase.STUCK ? 1 : 0;
+        owner.stuckShardCount -= shard.getPhase() == ShardState.Phase.STUCK ? 1 : 0;
         owner.hasTimedOutRelease |= reason == ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
         shardSet.assignment.setSettled(shard, false);
         markShard(shard.index);
@@ -182,7 +182,7 @@ final class ShardHandoffs {
         } else if (isUnexplained) {
             enterPhase(shard, ShardState.Phase.REGRANTED, REPEATED_RESIGNATION_MILLIS);
         } else {
-            shard.failureCount = 0;
+            shard.setFailureCount(0);
             clearPhase(shard);
         }
         if (reason != null && owner.worker != null) {
@@ -193,7 +193,8 @@ final class ShardHandoffs {
     }
 
     private void delayRetry(Shard shard) {
-        int doublings = Math.min(shard.failureCount++ - MAX_IMMEDIATE_RETRIES, MAX_RETRY_DELAY_DOUBLINGS);
+        int doublings = Math.min(shard.getFailureCount() - MAX_IMMEDIATE_RETRIES, MAX_RETRY_DELAY_DOUBLINGS);
+        shard.setFailureCount(shard.getFailureCount() + 1);
         if (doublings < 0) {
             clearPhase(shard);
         } else {
@@ -233,27 +234,25 @@ final class ShardHandoffs {
     }
 
     private void enterPhase(Shard shard, ShardState.Phase phase, long durationMillis) {
-        table.timers.cancel(shard.timer);
-        shard.phase = phase;
-        shard.timer = table.timers.start(durationMillis, () -> endPhase(shard));
+        table.timers.cancel(shard.getTimer());
+        shard.setPhase(phase, table.timers.start(durationMillis, () -> endPhase(shard)));
     }
 
     void clearPhase(Shard shard) {
-        table.timers.cancel(shard.timer);
-        shard.phase = ShardState.Phase.NORMAL;
-        shard.timer = null;
+        table.timers.cancel(shard.getTimer());
+        shard.setPhase(ShardState.Phase.NORMAL, null);
     }
 
     void endPhase(Shard shard) {
-        boolean isReleasing = shard.phase == ShardState.Phase.RELEASING;
+        boolean isReleasing = shard.getPhase() == ShardState.Phase.RELEASING;
         clearPhase(shard);
         if (isReleasing) {
             ShardMember owner = shardSet.getMember(requireNonNull(shardSet.elections.get(shard.index).leader));
             if (owner.progressTimer != null) {
-                shard.phase = ShardState.Phase.RELEASING;
+                shard.setPhase(ShardState.Phase.RELEASING, null);
                 return;
             }
-            shard.phase = ShardState.Phase.STUCK;
+            shard.setPhase(ShardState.Phase.STUCK, null);
             owner.stuckShardCount++;
             updateAvailability(owner);
         }

@@ -82,6 +82,11 @@ public abstract sealed class ShardSet implements ElectionGroup permits Unmanaged
         return name;
     }
 
+    @Override
+    public final List<Election> getShards() {
+        return elections;
+    }
+
     final List<Election> getOwnedShards(Session session) {
         // The character 0 follows the slash.
         return table.elections.getElections(session).subMap(name + "/", name + "0").values().stream()

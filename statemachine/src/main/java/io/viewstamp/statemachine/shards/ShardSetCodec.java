@@ -85,12 +85,13 @@ final class ShardSetCodec {
                 .setAssigneeId(getId(shard.assignee))
                 .setPinnedWorkerId(getId(shard.pinnedWorker))
                 .setFailed(shard.hasFailed)
-                .setFailureCount(shard.failureCount)
-                .setPhase(shard.phase);
+                .setFailureCount(shard.getFailureCount())
+                .setPhase(shard.getPhase());
         shardSet.assignment.encodeShard(shard, state);
         shardSet.preparations.encodeShard(shard, state);
         shard.formerWorkers.forEach(worker -> state.addFormerWorkerIds(worker.id));
-        return shard.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(shard.timer));
+        LoggedTimers.Timer timer = shard.getTimer();
+        return timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(timer));
     }
 
     private static long getId(@Nullable Worker worker) {
@@ -211,14 +212,17 @@ final class ShardSetCodec {
 
     private static void restoreHandoff(ManagedShardSet shardSet, Shard shard, ShardState state) {
         Election election = shardSet.elections.get(shard.index);
-        shard.phase = state.getPhase();
-        boolean isReleasing = shard.phase == ShardState.Phase.RELEASING || shard.phase == ShardState.Phase.STUCK;
-        if (shard.phase == ShardState.Phase.UNRECOGNIZED || isReleasing != election.isReleaseRequested) {
-            throw new IllegalArgumentException("phase=" + shard.phase + " of election=" + election.name
+        shard.setPhase(state.getPhase(), null);
+        boolean isReleasing =
+                shard.getPhase() == ShardState.Phase.RELEASING || shard.getPhase() == ShardState.Phase.STUCK;
+        if (shard.getPhase() == ShardState.Phase.UNRECOGNIZED || isReleasing != election.isReleaseRequested) {
+            throw new IllegalArgumentException("phase=" + shard.getPhase() + " of election=" + election.name
                     + " contradicts release_requested=" + election.isReleaseRequested);
         }
-        shard.failureCount = state.getFailureCount();
-        shard.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.handoffs.endPhase(shard));
+        shard.setFailureCount(state.getFailureCount());
+        shard.setPhase(
+                state.getPhase(),
+                shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.handoffs.endPhase(shard)));
         shardSet.handoffs.restoreCounts(shard);
     }
 }

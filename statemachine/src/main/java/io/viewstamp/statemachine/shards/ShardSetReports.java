@@ -146,7 +146,7 @@ final class ShardSetReports {
 
     private static ShardSetInfo.Shard.State getShardState(Shard shard, Election election) {
         if (election.isReleaseRequested) {
-            return shard.phase == ShardState.Phase.STUCK
+            return shard.getPhase() == ShardState.Phase.STUCK
                     ? ShardSetInfo.Shard.State.STUCK
                     : ShardSetInfo.Shard.State.RELEASING;
         }

@@ -7,6 +7,7 @@ import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import io.viewstamp.collections.LongDeque;
 import io.viewstamp.collections.PackedDeque;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.NamespaceInfo;
@@ -65,6 +66,7 @@ public final class NamespaceSnapshot implements Snapshot {
                 .setQuotaBytes(state.quotaBytes)
                 .setHeapDiscountBytes(state.heapDiscount.captureState());
         state.settingsVersion.captureState(builder);
+        state.sequencedImport.captureState(builder);
         headerEncoder = state.sessions
                 .captureState()
                 .andThen(state.acquisitions.captureState())
@@ -78,6 +80,9 @@ public final class NamespaceSnapshot implements Snapshot {
         }
         if (state.allocationLimit.isLimited()) {
             builder.setAllocation(state.allocationLimit.getAllocation());
+        }
+        if (!Configurations.isEmpty(state.configuration)) {
+            builder.setConfiguration(state.configuration);
         }
         header = builder.build();
         featureLevel = state.featureLevel;
@@ -210,7 +215,9 @@ public final class NamespaceSnapshot implements Snapshot {
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
+        state.configuration = header.getConfiguration();
         state.settingsVersion.restoreState(header);
+        state.sequencedImport.restoreState(header);
         if (header.hasAllocation()) {
             state.allocationLimit.setAllocation(header.getAllocation());
         }

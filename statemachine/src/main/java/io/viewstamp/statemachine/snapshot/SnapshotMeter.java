@@ -38,10 +38,11 @@ public final class SnapshotMeter {
     void addHeaderElement(int fieldNumber, ByteString element) throws IOException {
         switch (fieldNumber) {
             case SnapshotHeader.SESSIONS_FIELD_NUMBER -> {
-                boolean hasSecretHash =
-                        !SessionState.parseFrom(element).getSecretHash().isEmpty();
+                SessionState session = SessionState.parseFrom(element);
                 addBytes(
-                        HeapSizes.SESSION_BYTES + (hasSecretHash ? HeapSizes.SECRET_HASH_BYTES : 0L),
+                        HeapSizes.SESSION_BYTES
+                                + (session.getSecretHash().isEmpty() ? 0L : HeapSizes.SECRET_HASH_BYTES)
+                                + (session.getOwnerId() == 0 ? 0 : HeapSizes.SESSION_OWNER_BYTES),
                         HeapDiscount.SESSION_BYTES);
             }
             case SnapshotHeader.CLIENTS_FIELD_NUMBER ->

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +16,15 @@ import java.util.function.Consumer;
  * connection, within the delivery capacity that the event loop shares between namespaces. See journal/decisions/fan-out.md.
  */
 final class FanOut {
+    /** Each connection costs a system call, so a request that arrives during a slice waits for about 0.3 ms. */
+    private static final int MIN_CALLERS_PER_SLICE = 12;
+
+    /** Bounds the iterations that slices add to one change, whatever the number of callers. */
+    static final int MAX_SLICE_COUNT = 8;
+
+    /** After a longer wait for the next slice, the loop is busy, and further slices would only delay the streams. */
+    private static final long MAX_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     final EncodingCache encodings = new EncodingCache();
 
     private final ServiceContext context;
@@ -29,6 +39,11 @@ final class FanOut {
     private final SequencedSet<Caller> callersAwaitingBuffers = new LinkedHashSet<>();
 
     private boolean isDeliveryScheduled;
+
+    /** The streams to serve before the loop may yield to requests. It only grows until no stream is queued. */
+    private int sliceSize = MIN_CALLERS_PER_SLICE;
+
+    private int servedCountInSlice;
 
     /** {@code catchUpStep} makes a stream that is behind send one response, or ends it. */
     FanOut(ServiceContext context, NamespaceState state, Consumer<ResponseStream> catchUpStep) {
@@ -98,7 +113,29 @@ final class FanOut {
             serveStream(stream);
         }
         isDeliveryScheduled = hasNextStream();
-        return isDeliveryScheduled;
+        if (queuesByCaller.isEmpty()) {
+            sliceSize = MIN_CALLERS_PER_SLICE;
+            servedCountInSlice = 0;
+        }
+        return isDeliveryScheduled && !tryEndSlice();
+    }
+
+    /** Lets the requests that follow a grant, such as the successor's first read, overtake the updates of many routers. */
+    private boolean tryEndSlice() {
+        sliceSize = Math.max(sliceSize, Math.ceilDiv(queuesByCaller.size(), MAX_SLICE_COUNT));
+        if (++servedCountInSlice < sliceSize || queuesByCaller.size() < MIN_CALLERS_PER_SLICE) {
+            return false;
+        }
+        servedCountInSlice = 0;
+        long yieldNanos = context.getNanoTime();
+        context.runInNextIteration(() -> {
+            if (context.getNanoTime() - yieldNanos > MAX_YIELD_NANOS) {
+                sliceSize = Integer.MAX_VALUE;
+            }
+            isDeliveryScheduled = false;
+            scheduleDelivery();
+        });
+        return true;
     }
 
     private void serveStream(ResponseStream stream) {

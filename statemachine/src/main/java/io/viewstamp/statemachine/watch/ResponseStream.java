@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.codec.SharedResponse;
+import org.jspecify.annotations.Nullable;
 
 /** One open stream. It is a position in the state and buffers nothing: if it cannot send a change, it later catches up. */
 public abstract class ResponseStream {
@@ -13,6 +14,9 @@ public abstract class ResponseStream {
 
     /** The size of the request that opened the stream. */
     int requestBytes;
+
+    /** Null for a stream of grants, which no limit of a client counts. */
+    ClientStreams.@Nullable Usage clientUsage;
 
     /** The caller has not been sent the latest state. */
     boolean isBehind;

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class StreamTable {
     private static final int MAX_STREAM_COUNT = 262_144;
 
+    /** A client must leave this fraction of its own streams available to others, so that its leak stops only itself. */
+    private static final int SPARE_DIVISOR = 4;
+
     /** Resumptions are retried during a shortage of memory, and fail once it has lasted this long. */
     private static final int RESUMPTION_TIMEOUT_SECONDS = 60;
 
@@ -41,6 +44,7 @@ public final class StreamTable {
     private final ShardOwnerStreams ownerStreams;
     private final Map<Caller, Map<Long, ResponseStream>> streamsByCaller = new LinkedHashMap<>();
 
+    private final ClientStreams clientStreams = new ClientStreams();
     private final FanOut fanOut;
     private int streamCount;
     private long requestBytes;
@@ -69,20 +73,13 @@ public final class StreamTable {
             throw new RequestException(
                     FailureCode.INVALID_ARGUMENT, "id=" + request.getId() + " is that of an open stream");
         }
-        // A session without its stream of grants would hold elections that it does not know of.
-        int maxStreamCount = request.hasWatchGrants() ? 2 * MAX_STREAM_COUNT : MAX_STREAM_COUNT;
-        if (streamCount >= maxStreamCount) {
-            throw new RequestException(
-                    FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + maxStreamCount + " streams");
-        }
-        // A client reopens an established stream without a timeout.
-        boolean isResumed = request.getTimeoutMillis() == 0;
-        String shortage = request.hasWatchGrants() ? null : context.findStreamShortage(isResumed);
-        if (isResumed && !request.hasWatchGrants()) {
-            checkResumptionTimeout(shortage);
-        }
-        if (shortage != null) {
-            throw RequestException.newOverloaded(FailureReason.BUDGET_EXHAUSTED, shortage);
+        ClientStreams.Usage usage = request.hasWatchGrants() ? null : clientStreams.getUsage(request, caller);
+        if (usage == null) {
+            // A session without its stream of grants would hold elections that it does not know of.
+            checkStreamCount(2 * MAX_STREAM_COUNT, 0);
+        } else {
+            // A client reopens an established stream without a timeout.
+            checkLimits(usage, request.getTimeoutMillis() == 0);
         }
         ResponseStream stream = switch (request.getBodyCase()) {
             case WATCH -> watches.createWatch(request, caller);
@@ -95,8 +92,42 @@ public final class StreamTable {
         streamCount++;
         stream.requestBytes = request.getSerializedSize();
         requestBytes += stream.requestBytes;
+        if (usage != null) {
+            clientStreams.addStream(stream, usage);
+        }
         context.setStreamUsage(streamCount, requestBytes);
         return stream;
+    }
+
+    /** The limits of a client do not apply to a resumption, which would end an established stream. */
+    private void checkLimits(ClientStreams.Usage usage, boolean isResumed) {
+        long maxClientCount = state.configuration.getWatchesPerClient();
+        if (!isResumed && maxClientCount > 0 && usage.streamCount >= maxClientCount) {
+            throw RequestException.newClientLimitExceeded("watches_per_client", maxClientCount);
+        }
+        int spareCount = isResumed ? 0 : usage.streamCount / SPARE_DIVISOR;
+        checkStreamCount(MAX_STREAM_COUNT, spareCount);
+        String shortage =
+                context.findStreamShortage(isResumed, spareCount, isResumed ? 0 : usage.requestBytes / SPARE_DIVISOR);
+        if (isResumed) {
+            checkResumptionTimeout(shortage);
+        }
+        if (shortage != null) {
+            throw RequestException.newOverloaded(
+                    FailureReason.BUDGET_EXHAUSTED, shortage + describeSpareStreams(spareCount));
+        }
+    }
+
+    private void checkStreamCount(int maxStreamCount, int spareCount) {
+        if (streamCount + spareCount >= maxStreamCount) {
+            throw new RequestException(
+                    FailureCode.LIMIT_EXCEEDED,
+                    "the namespace has its limit of " + maxStreamCount + " streams" + describeSpareStreams(spareCount));
+        }
+    }
+
+    private static String describeSpareStreams(int spareCount) {
+        return spareCount == 0 ? "" : "; this client must leave room for " + spareCount + " streams of other clients";
     }
 
     /** An established stream has no deadline, so its client would retry after OVERLOADED forever. */
@@ -148,6 +179,7 @@ public final class StreamTable {
             streamsByCaller.remove(stream.caller);
         }
         streamCount--;
+        clientStreams.removeStream(stream);
         requestBytes -= stream.requestBytes;
         context.setStreamUsage(streamCount, requestBytes);
         fanOut.removeStream(stream);

@@ -164,6 +164,31 @@ class AllocationTest {
     }
 
     @Test
+    void deferredRegistrationIsLoggedOnceWithTheFirstRelease() throws IOException {
+        group.execute(put("key", "first"));
+        group.isCallerNode = false;
+        group.minWritePriority = WritePriority.RELEASE;
+        TestCaller registration = group.send(Requests.write(Requests.registerClient()));
+        assertThat(group.getUncommittedCount()).isZero();
+        long clientId = registration.responses.getFirst().getWrite().getClientId();
+        long lostClientId = group.execute(Requests.registerClient()).getClientId();
+        Command.Builder deletion = Requests.delete("key", "");
+
+        Response result = group.call(Requests.writeNumbered(clientId, 1, 1, deletion));
+        assertThat(result.getWrite().hasDeleteRange()).isTrue();
+        group.minWritePriority = WritePriority.BULK;
+        group.execute(put("key", "second"));
+        assertThat(group.call(Requests.writeNumbered(clientId, 1, 1, deletion))).isEqualTo(result);
+        group.restoreBackup();
+        group.changeView(true, 0);
+
+        assertThat(group.call(Requests.writeNumbered(clientId, 1, 1, deletion))).isEqualTo(result);
+        assertThat(group.getFailureCode(Requests.writeNumbered(lostClientId, 1, 1, deletion)))
+                .isEqualTo(FailureCode.CLIENT_EVICTED);
+        assertThat(group.primary.getInfo().getKeyCount()).isOne();
+    }
+
+    @Test
     void smallResultsNeedNoReserve() {
         String longKey = "k".repeat(4096);
         group.execute(put(longKey, "x".repeat(100_000)));

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes to a group with a full member, with and without logged allocations. */
@@ -89,6 +91,28 @@ class WriteAdmissionTest {
         group.execute(put("a", "y".repeat(100)));
         group.execute(resign("election", sessionId, 0));
         group.execute(closeSession(sessionId));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "300, true", "300, false"})
+    void largeResultsInFlightStayWithinTheFreeMemory(int smallCount, boolean isValueApplied) {
+        IntStream.range(0, smallCount).forEach(index -> group.execute(put("k" + index, "")));
+        group.limitMemory(4 << 20, 0);
+        group.isCallerNode = false;
+        long initialBytes = group.backup.getStateBytes();
+        group.send(Requests.write(put("kz", "x".repeat(500_000))));
+        if (isValueApplied) {
+            group.runUntilIdle();
+        }
+        Command.Builder txn = executeAll(put("own", ""));
+        txn.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("k", "l"));
+
+        for (int number = 1; number <= 30; number++) {
+            group.send(writeNumbered(clientId, number, 1, txn));
+        }
+        group.runUntilIdle();
+
+        assertThat(group.backup.getStateBytes() - initialBytes).isBetween(500_000L, 4L << 20);
     }
 
     @Test

@@ -144,17 +144,17 @@ class FlatCodecPropertyTest {
             }
             batch.reset(1, 1);
             for (int index = random.nextInt(3); index > 0; index--) {
-                batch.setRecord(batch.addGet(get), new byte[random.nextInt(2000)]);
+                batch.setRecord(batch.addGet(get), new byte[random.nextInt(2000)], 1);
             }
             int index = batch.addGet(get);
-            batch.setRecord(index, record);
-            GetBatch.Result result = batch.createResult(expected.getRange().getRevision());
+            batch.setRecord(index, record, expected.getRange().getRevision());
+            GetBatch.Result result = batch.createResult();
             result.addDelays(expected.getServerDelayMillis(), expected.getQueueDelayMillis());
             ClientResponse response = result.createResponse(index, expected.getId());
             if (random.nextBoolean()) {
                 response = response.retain();
                 batch.reset(2, 1);
-                batch.setRecord(batch.addGet(get), new byte[1000]);
+                batch.setRecord(batch.addGet(get), new byte[1000], 1);
             }
 
             assertThat(encodeResponse(response)).isEqualTo(expected.build().toByteArray());

@@ -10,8 +10,10 @@ import static io.viewstamp.statemachine.Requests.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
@@ -101,6 +103,30 @@ class HistoryRetentionTest {
         overwriteKeys(290_000);
         assertThat(readPage(request).getKeyValues(0).getVersion()).isEqualTo(1);
         assertHistoryIsUnpinnedAfter(20_000);
+    }
+
+    private void configureHistory(long historyMillis) {
+        group.execute(Command.newBuilder()
+                .setConfigure(NamespaceConfiguration.newBuilder().setHistoryMillis(historyMillis)));
+    }
+
+    @Test
+    void configuredHistoryOutlastsTheDefaultSizeAndAgeAndThenExpires() {
+        configureHistory(3_600_000);
+        RangeRequest.Builder request =
+                selectRange("k", "k001").setRevision(group.primary.getInfo().getRevision());
+        overwriteKeys(3_590_000);
+        assertThat(readPage(request).getKeyValues(0).getVersion()).isEqualTo(1);
+        assertHistoryIsUnpinnedAfter(150_000);
+    }
+
+    @Test
+    void configuredHistoryEndsWithItsSetting() {
+        configureHistory(3_600_000);
+        overwriteKeys(60_000);
+        assertThat(group.primary.getHistoryBytes()).isGreaterThan(MAX_HISTORY_BYTES);
+        configureHistory(0);
+        assertHistoryIsUnpinnedAfter(1000);
     }
 
     @Test

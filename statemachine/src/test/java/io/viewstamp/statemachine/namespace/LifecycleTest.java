@@ -70,6 +70,59 @@ class LifecycleTest {
         assertThat(group.getLeader("s/0").getToken()).isEqualTo(1001);
     }
 
+    private static Command.Builder importKey(long sequenceNumber, String key, long sessionId) {
+        return Command.newBuilder()
+                .setImportKeys(ImportRequest.newBuilder()
+                        .setSequenceNumber(sequenceNumber)
+                        .addKeyValues(KeyValue.newBuilder().setKey(toBytes(key)).setSessionId(sessionId)));
+    }
+
+    private static List<String> listKeys(TestGroup group) {
+        return group.call(read(selectRange("a", "\0"))).getRange().getKeyValuesList().stream()
+                .map(keyValue -> keyValue.getKey().toStringUtf8())
+                .toList();
+    }
+
+    @Test
+    void sequencedImportIgnoresDelayedRequestsAndRefusesAGap() throws IOException {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.execute(importKey(1, "deleted", 7));
+        Command.Builder second = importKey(2, "kept", 0);
+        second.getImportKeysBuilder().addDeletedKeys(toBytes("deleted"));
+        group.execute(second);
+        group.restoreBackup();
+        group.changeView(true, 0);
+        group.execute(importKey(1, "deleted", 7));
+        assertThat(group.getFailureCode(importKey(4, "early", 0))).isEqualTo(FailureCode.FAILED_PRECONDITION);
+
+        group.execute(activate(1000, 0, 0));
+
+        assertThat(listKeys(group)).containsExactly("kept");
+        assertThat(group.hasSession(7)).isFalse();
+    }
+
+    @Test
+    void importedSessionsHaveTheirWholeTtlFromTheActivationAndNoKeyBecomesPermanent() throws IOException {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        Command.Builder first = importKey(1, "leased", -7);
+        first.getImportKeysBuilder().addSessionsBuilder().setSessionId(-7).setTtlMillis(5000);
+        group.execute(first);
+        group.execute(importKey(2, "without-lease", 8));
+        group.restoreBackup();
+        group.changeView(true, 0);
+        group.advanceTime(60_000);
+
+        group.execute(activate(1000, 0, 0));
+        assertThat(listKeys(group)).containsExactly("leased", "without-lease");
+        group.advanceTime(1000);
+        group.restoreBackup();
+        group.changeView(true, 0);
+        group.advanceTime(3900);
+        assertThat(listKeys(group)).containsExactly("leased");
+        group.advanceTime(2000);
+        assertThat(listKeys(group)).isEmpty();
+    }
+
     @Test
     void lockHoldOfFeatureLevelThreeSurvivesASnapshot() throws IOException {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);

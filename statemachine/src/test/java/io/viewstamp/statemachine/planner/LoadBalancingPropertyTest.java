@@ -2,11 +2,13 @@ package io.viewstamp.statemachine.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -76,15 +78,47 @@ class LoadBalancingPropertyTest {
         assertThat(loaded.runFor(600_000)).isLessThan(loaded.fleet.shardCount / 3);
     }
 
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void alternatingLoadsStopCausingMoves(int seed) {
-        startFleet(seed);
+    /** Runs 10 minutes of two alternating distributions, and returns their mean. */
+    private IntToDoubleFunction runAlternatingLoads() {
         List<IntToDoubleFunction> phases = List.of(drawLoads(), drawLoads());
         long phaseMillis = random.nextInt(1, 11) * LoadedFleet.RENEWAL_INTERVAL_MILLIS;
         loaded.loads = shard -> phases.get(Math.floorMod(Math.floorDiv(loaded.fleet.group.nowMillis, phaseMillis), 2))
                 .applyAsDouble(shard);
         loaded.runFor(600_000);
+        return shard ->
+                (phases.getFirst().applyAsDouble(shard) + phases.getLast().applyAsDouble(shard)) / 2;
+    }
+
+    @Test
+    @ExpectedFailure("The placement freezes under alternating loads, in a state that is not balanced for their mean")
+    void meanOfAlternatingLoadsIsBalanced() {
+        listSeeds().forEach(seed -> {
+            startFleet(seed);
+            IntToDoubleFunction meanLoads = runAlternatingLoads();
+            assertThat(loaded.computeMaxRatio(meanLoads)).isLessThanOrEqualTo(MAX_RATIO);
+        });
+    }
+
+    @Test
+    @ExpectedFailure("Three noisy shards per worker are too coarse for the balancer")
+    void fewNoisyShardsAreBalanced() {
+        random = new SplittableRandom(0);
+        exponent = 0.55;
+        loaded = new LoadedFleet(900);
+        loaded.fleet.start(300, loaded.fleet::createJoin);
+        IntToDoubleFunction trueLoads = drawLoads();
+        loaded.loads = shard -> trueLoads.applyAsDouble(shard) * random.nextDouble(0.5, 1.5);
+
+        loaded.runFor(90_000);
+
+        assertThat(loaded.computeMaxRatio(trueLoads)).isLessThanOrEqualTo(MAX_RATIO);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void alternatingLoadsStopCausingMoves(int seed) {
+        startFleet(seed);
+        runAlternatingLoads();
 
         // An oscillation would move shards in every minute. A single later correction has one or two rounds.
         assertThat(IntStream.range(0, 10).filter(_ -> loaded.runFor(60_000) > 0).count())

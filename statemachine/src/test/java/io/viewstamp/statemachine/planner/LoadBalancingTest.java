@@ -96,6 +96,15 @@ class LoadBalancingTest {
     }
 
     @Test
+    void viewChangeBeforeTheFirstMovesDoesNotPostponeThemUntilALongView() throws IOException {
+        loaded.loads = shard -> shard == hotShard ? 100 : 1;
+        assertThat(loaded.runFor(3000)).isZero();
+        fleet.failOverToRestoredReplica();
+
+        balanceOversizedShard();
+    }
+
+    @Test
     void setWithoutReportsBalancesCountsAgain() throws IOException {
         balanceOversizedShard();
 

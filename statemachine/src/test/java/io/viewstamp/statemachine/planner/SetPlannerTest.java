@@ -14,6 +14,7 @@ import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import io.viewstamp.statemachine.shards.Worker.Capacity;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,8 +51,8 @@ class SetPlannerTest {
                 null);
     }
 
-    /** Returns the planner of a balanced set, in which worker {@code index % workerCount + 1} owns each shard. */
-    private static SetPlanner createPlanner(int shardCount, int workerCount) {
+    /** Returns the new planner of a balanced set, in which worker {@code index % workerCount + 1} owns each shard. */
+    private static SetPlanner restorePlanner(int shardCount, int workerCount) {
         SetPlanner planner = new SetPlanner(new NamespaceLoads());
         planner.updateSet(new SetView(shardCount, shardCount, workerCount, ShardSetSettings.getDefaultInstance()));
         for (int id = 1; id <= workerCount; id++) {
@@ -60,6 +61,11 @@ class SetPlannerTest {
         for (int index = 0; index < shardCount; index++) {
             planner.updateShard(index, createShard(index % workerCount + 1, true), 0);
         }
+        return planner;
+    }
+
+    private static SetPlanner createPlanner(int shardCount, int workerCount) {
+        SetPlanner planner = restorePlanner(shardCount, workerCount);
         do {
             assertThat(planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS)).isEmpty();
         } while (planner.getNextPlanMillis() != SetPlanner.NEVER);
@@ -103,6 +109,17 @@ class SetPlannerTest {
             emptyPlanCount++;
         }
         assertThat(emptyPlanCount).isEqualTo(20_000 / SetPlanner.MAX_RANKS_PER_CALL);
+    }
+
+    /** A new primary passes the shards to its planner only after all workers, and plans only once it has ranked them. */
+    @Test
+    @ExpectedFailure("The primary of a set with 65,536 shards and 20,000 workers changes")
+    void newPlannerOfTheLargestSetGrantsAFreeShardInItsFirstStep() {
+        int shardCount = Limits.MAX_SHARD_COUNT;
+        int workerCount = 20_000;
+        SetPlanner planner = restorePlanner(shardCount, workerCount);
+
+        assertThat(failWorker(planner, 1, shardCount, workerCount)).isNotEmpty();
     }
 
     /** Allocated bytes measure the work independently of the machine's load. */

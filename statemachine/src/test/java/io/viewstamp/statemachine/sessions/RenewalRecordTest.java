@@ -162,6 +162,22 @@ class RenewalRecordTest {
     }
 
     @Test
+    void briefPostponementBeforeAViewChangeAddsOnlyItsDuration() {
+        long silentId = openAndRenewSession();
+        long renewedId = group.openSession(TTL_MILLIS);
+        group.advanceTime(1500);
+        group.mayRenewalsBeWaiting = true;
+        assertThat(group.tryRenew(renewedId)).isTrue();
+        group.advanceTime(100);
+        assertThat(group.tryRenew(renewedId)).isTrue();
+        group.mayRenewalsBeWaiting = false;
+        changeView(200);
+
+        assertExpiresAfter(silentId, TTL_MILLIS - 1500);
+        assertExpiresAfter(renewedId, 1500 - 2 * TestGroup.TICK_MILLIS);
+    }
+
+    @Test
     void renewalWithoutANoteBelowTheFeatureLevelIsNotShortened() {
         group = TestGroup.createActiveAtInitialLevel();
         group.supportedFeatureLevel = FeatureLevel.PREVIOUS;
@@ -203,9 +219,9 @@ class RenewalRecordTest {
         RenewalRecord record = new RenewalRecord(group, sessions, _ -> true);
         OpenSessionRequest.Builder request = OpenSessionRequest.newBuilder().setTtlMillis(100 * TTL_MILLIS);
         for (int count = 0; count < RenewalRecord.MAX_SUMMARY_SESSIONS; count++) {
-            sessions.openSession(request.build(), 1);
+            sessions.openSession(request.build(), 1, 0, 0);
         }
-        Session late = sessions.openSession(request.setTtlMillis(TTL_MILLIS).build(), 1);
+        Session late = sessions.openSession(request.setTtlMillis(TTL_MILLIS).build(), 1, 0, 0);
         for (int count = 0; count < 3; count++) {
             record.advanceClock();
             group.nowMillis += 1000;

@@ -229,4 +229,20 @@ class ShardSetTest {
         releaseShards();
         assertEvenSpread();
     }
+
+    @Test
+    void otherSpellingsOfAShardsIndexNameOtherElections() {
+        long memberId = group.openSession(60_000);
+        group.execute(joinShardSet(NAME, 8, memberId));
+        group.advanceTime(batchMillis);
+        long candidateId = group.openSession(60_000);
+
+        for (String suffix : List.of("07", "8", "+7", "-7", "7/", "\u0667", "4294967303", "0/7")) {
+            group.execute(campaign(NAME + "/" + suffix, candidateId));
+            assertThat(group.getLeader(NAME + "/" + suffix).getSessionId()).isEqualTo(candidateId);
+        }
+
+        assertThat(group.getLeader(NAME + "/7").getSessionId()).isEqualTo(memberId);
+        assertThat(group.getLeader(NAME + "/").getSessionId()).isZero();
+    }
 }

@@ -239,4 +239,18 @@ class StandbyTest {
 
         assertThat(added.getShards()).isEqualTo(shards);
     }
+
+    @Test
+    void newStandbysWaitUntilTheShardsOfAFailedOwnerAreServed() {
+        List<Member> workers = startWorkers(20, 20, 1);
+        fleet.preparationCount = 0;
+
+        workers.getFirst().leaveAfterFailure();
+        fleet.runFor(200);
+
+        assertThat(fleet.getOwners()).hasSize(fleet.shardCount);
+        assertThat(fleet.preparationCount).isZero();
+        fleet.runFor(200);
+        assertThat(fleet.preparationCount).isPositive();
+    }
 }

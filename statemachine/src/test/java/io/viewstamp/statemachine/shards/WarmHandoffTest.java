@@ -14,6 +14,7 @@ import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +139,23 @@ class WarmHandoffTest {
         assertThat(hung.getMemberInfo().getState()).isEqualTo(ShardSetInfo.Member.State.BACKING_OFF);
         assertThat(hung.getMemberInfo().getAssignedShardCount()).isZero();
         assertNothingHasMoved();
+    }
+
+    @Test
+    @ExpectedFailure("A shard is granted to a worker whose preparation of it hangs")
+    void shardOfAFailedOwnerAvoidsAWorkerWhosePreparationOfItHangs() {
+        Member hung = joinAndStartPreparing(fleet.createPreparingJoin("hung").setPreparationTimeoutMillis(60_000));
+        hung.ignoresPreparations = true;
+        List<Integer> hungShards = List.copyOf(hung.preparationIds.keySet());
+        fleet.runFor(30_000);
+
+        fleet.members.stream()
+                .filter(member -> member.getShards().contains(hungShards.getFirst()))
+                .toList()
+                .forEach(Member::crash);
+        fleet.runFor(TestFleet.TTL_MILLIS + 1000);
+
+        assertThat(hung.getShards()).doesNotContainAnyElementsOf(hungShards);
     }
 
     @Test
@@ -323,6 +341,77 @@ class WarmHandoffTest {
 
         assertThat(fleet.getOwners()).isEqualTo(initialOwners);
         assertThat(predecessor.getMemberInfo().getMaxShards()).isZero();
+    }
+
+    /** Returns the successor of w0, which like w1 has no capacity for two of the predecessor's six shards. */
+    private Member joinSuccessorWithLowerMaximum() {
+        fleet.join(fleet.createJoin("w1").setMaxShards(6));
+        fleet.runFor(BATCH_MILLIS);
+        return joinAndStartPreparing(fleet.createPreparingJoin("w0").setMaxShards(4));
+    }
+
+    @Test
+    void brokenSuccessorWithALowerMaximumLeavesNoShardUnowned() throws IOException {
+        List<Integer> shards = initial.getFirst().getShards();
+        Member broken = joinSuccessorWithLowerMaximum();
+        broken.failsToPrepare = _ -> true;
+        fleet.grantCount = 0;
+        fleet.runFor(20_000);
+        fleet.failOverToRestoredReplica();
+        fleet.runFor(20_000);
+        assertThat(initial.getFirst().getShards()).isEqualTo(shards);
+
+        broken.leaveAfterFailure();
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(initial.getFirst().getShards()).isEqualTo(shards);
+        assertThat(fleet.grantCount).isZero();
+    }
+
+    @Test
+    void predecessorKeepsTheShardsAboveItsSuccessorsMaximumUntilAWorkerHasCapacity() {
+        Member successor = joinSuccessorWithLowerMaximum();
+        fleet.runFor(HANDOFF_MILLIS);
+        assertThat(successor.getShards()).hasSize(4);
+        assertThat(initial.getFirst().getShards()).hasSize(2);
+
+        Member added = fleet.join(fleet.createPreparingJoin("added").setMaxShards(2));
+        fleet.runFor(BATCH_MILLIS + HANDOFF_MILLIS);
+
+        assertThat(added.getShards()).hasSize(2);
+        assertThat(initial.getFirst().replacedMemberId).isPositive();
+    }
+
+    @Test
+    void predecessorThatKeepsShardsReceivesNoneOfAFailedWorker() {
+        Member other = fleet.join(fleet.createJoin("w1").setMaxShards(6).setRejoinTimeoutMillis(0));
+        fleet.runFor(BATCH_MILLIS);
+        Member successor = joinAndStartPreparing(fleet.createPreparingJoin("w0").setMaxShards(4));
+        fleet.runFor(HANDOFF_MILLIS);
+        List<Integer> keptShards = initial.getFirst().getShards();
+        List<Integer> freedShards = other.getShards();
+
+        other.crash();
+        fleet.runFor(2 * TestFleet.TTL_MILLIS);
+
+        assertThat(initial.getFirst().getShards()).hasSize(2).isEqualTo(keptShards);
+        assertThat(successor.getShards()).hasSize(4);
+        assertThat(fleet.getOwners()).hasSize(6);
+
+        Member added = fleet.join(fleet.createPreparingJoin("added").setMaxShards(8));
+
+        assertThat(added.getShards()).hasSize(6).isEqualTo(freedShards);
+    }
+
+    @Test
+    void leavingPredecessorReleasesTheShardsAboveItsSuccessorsMaximum() {
+        joinSuccessorWithLowerMaximum();
+        fleet.runFor(HANDOFF_MILLIS);
+
+        initial.getFirst().startLeaving();
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(initial.getFirst().getShards()).isEmpty();
     }
 
     @Test

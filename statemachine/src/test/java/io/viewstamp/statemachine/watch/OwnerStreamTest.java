@@ -226,6 +226,56 @@ class OwnerStreamTest {
         assertThat(100 * TestCaller.countEncodedBytes(callers)).isEqualTo(TestCaller.countReceivedBytes(callers));
     }
 
+    /** Returns the number of observers that one change reaches in each iteration, if one takes {@code iterationMillis}. */
+    private List<Integer> measureSliceSizes(int observerCount, long iterationMillis) {
+        Grant grant = fleet.start(1).getFirst().grants.firstEntry().getValue();
+        List<Observer> observers = Stream.generate(() -> new Observer(true).open())
+                .limit(observerCount)
+                .toList();
+        fleet.group.runUntilIdle();
+        List<Integer> sliceSizes = new ArrayList<>();
+        int[] servedCount = {0};
+        for (Observer observer : observers) {
+            observer.caller.onSend = () -> {
+                observer.applyLastResponse();
+                servedCount[0]++;
+            };
+        }
+        fleet.group.onYield = () -> {
+            if (servedCount[0] > 0) {
+                sliceSizes.add(servedCount[0]);
+                servedCount[0] = 0;
+                fleet.group.nowMillis += iterationMillis;
+            }
+        };
+        proclaim(grant, "changed");
+        fleet.group.runUntilIdle();
+        fleet.group.onYield.run();
+        Map<Integer, Owner> expected = readOwners();
+        assertThat(observers).allMatch(observer -> observer.table.equals(expected));
+        return sliceSizes;
+    }
+
+    @Test
+    void changeForFewObserversIsSentAtOnce() {
+        assertThat(measureSliceSizes(20, 0)).containsExactly(20);
+    }
+
+    @Test
+    void loopPollsBetweenTheSlicesOfAChange() {
+        assertThat(measureSliceSizes(40, 1)).containsExactly(12, 12, 16);
+    }
+
+    @Test
+    void slicesGrowWithTheNumberOfObservers() {
+        assertThat(measureSliceSizes(400, 1)).hasSize(FanOut.MAX_SLICE_COUNT);
+    }
+
+    @Test
+    void busyLoopEndsTheSlicing() {
+        assertThat(measureSliceSizes(80, 3)).containsExactly(12, 68);
+    }
+
     @Test
     void resumedGrantStreamListsOnlyLaterGrantsAndReleaseRequests() throws IOException {
         List<TestFleet.Member> members = fleet.start(2);

@@ -1,6 +1,6 @@
 package io.viewstamp.simulator;
 
-/** The phases that only some seeds run. */
+/** The phases that only some seeds run, in the order in which they run. */
 public enum OptionalPhase {
     TIME_BOUNDS(1),
     BACKLOG_OF_BACKUP(2),
@@ -10,8 +10,9 @@ public enum OptionalPhase {
     SLOW_DEVICES(5),
     BUFFER_SHORTAGES(3),
     SLOW_LOG_TRANSFER(2),
-    EXCESS_LOSS(20),
-    REPLACEMENTS(5);
+    REPLACEMENTS(5),
+    DEADLINES(6),
+    EXCESS_LOSS(20);
 
     final int seedPercent;
 

@@ -12,6 +12,7 @@ import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
 import io.viewstamp.simulator.workload.BulkWatcher;
+import io.viewstamp.simulator.workload.DeadlineWorkload;
 import io.viewstamp.simulator.workload.ProbeClient;
 import io.viewstamp.simulator.workload.ReplacementWorkload;
 import io.viewstamp.simulator.workload.Workload;
@@ -154,8 +155,12 @@ public final class Simulation {
         if (drawPhase(OptionalPhase.SLOW_LOG_TRANSFER)) {
             checkViewChangeWithSlowLogTransfer();
         }
-        if (drawPhase(OptionalPhase.REPLACEMENTS) && forcedPhase != OptionalPhase.EXCESS_LOSS) {
+        if (drawFinalPhase(OptionalPhase.REPLACEMENTS)) {
             checkLocksAcrossReplacements();
+            return;
+        }
+        if (drawFinalPhase(OptionalPhase.DEADLINES)) {
+            checkDeadlinesOfSilentClients();
             return;
         }
         checkProgressUnderLastingFaults();
@@ -167,6 +172,11 @@ public final class Simulation {
 
     private boolean drawPhase(OptionalPhase phase) {
         return Randomness.drawPercent(random, phase.seedPercent) || phase == forcedPhase;
+    }
+
+    /** A phase that ends the run must not displace a forced phase that follows it. */
+    private boolean drawFinalPhase(OptionalPhase phase) {
+        return drawPhase(phase) && (forcedPhase == null || forcedPhase.compareTo(phase) <= 0);
     }
 
     private List<Long> listGroupIds() {
@@ -354,11 +364,23 @@ public final class Simulation {
 
     /** Ends the run, because its losses also destroy the namespaces of the history. */
     private void checkLocksAcrossReplacements() {
+        finishWorkload();
+        scheduler.printTrace("PHASE replacements");
+        new ReplacementWorkload(cluster, faults, random.split()).run();
+    }
+
+    /** Ends the run, because the sessions of the workers would shorten the gaps that a renewal record counts. */
+    private void checkDeadlinesOfSilentClients() {
+        finishWorkload();
+        scheduler.printTrace("PHASE deadlines");
+        new DeadlineWorkload(cluster, faults, workload.getGroupId(Workload.FINAL_NAMESPACE), random.split())
+                .runRounds();
+    }
+
+    private void finishWorkload() {
         workload.startFinalReads();
         awaitProgress("final reads", workload::listMissingReads);
         checkHistory();
-        scheduler.printTrace("PHASE replacements");
-        new ReplacementWorkload(cluster, faults, random.split()).run();
     }
 
     /** With f+1 disks of a group wiped, no read of it may succeed unless a reconfiguration had already saved it. */
@@ -368,6 +390,8 @@ public final class Simulation {
         long groupId = workload.getGroupId(namespace);
         Configuration configuration = cluster.getMonitor().getLatestConfiguration(groupId);
         faults.wipeNodes(Randomness.drawElements(random, configuration.members(), configuration.getQuorumSize()));
+        // A surviving primary answers correctly until its lease ends, because no other can commit before that.
+        scheduler.runFor(workload.getMaxReadLeaseNanos());
         workload.startFinalReads();
         scheduler.runFor(8 * Scheduler.SECOND);
         if (cluster.getMonitor().getLatestConfiguration(groupId).equals(configuration)) {

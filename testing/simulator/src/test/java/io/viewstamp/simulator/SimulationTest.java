@@ -39,6 +39,8 @@ class SimulationTest {
                     "client.WATCH_EVENT.OK",
                     "agent.session_ended",
                     "agent.wrong_report",
+                    "hashing.acquired",
+                    "hashing.join.INVALID_ARGUMENT",
                     "shards.replaced",
                     "shards.stuck_worker",
                     "shards.load_move",
@@ -68,6 +70,7 @@ class SimulationTest {
         "BUFFER_SHORTAGES, check.bulk_watch_event, 10",
         "SLOW_LOG_TRANSFER, check.slow_log_transfer, 4",
         "REPLACEMENTS, check.lock_across_replacement, 8",
+        "DEADLINES, check.deadline_across_epochs, 10",
         "EXCESS_LOSS, check.refusal_after_excess_loss, 4"
     })
     void passesEachOptionalPhase(String phase, String counter, String runCount) throws IOException {

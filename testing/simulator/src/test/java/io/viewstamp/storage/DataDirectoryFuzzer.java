@@ -75,15 +75,14 @@ public final class DataDirectoryFuzzer implements StorageListener {
     private void writeDirectory() throws IOException {
         Mount mount = disk.mount();
         long runNumber = readField(1);
-        new Manifest(
-                        OPTIONS.nodeName(),
-                        runNumber,
-                        RUN_ID,
-                        (int) readField(BLOCK_SIZE_BYTES),
-                        (int) readField(SEGMENT_SIZE_BYTES),
-                        readField(1),
-                        readField(1))
-                .writeTo(mount);
+        WalRun run = new WalRun(
+                runNumber,
+                RUN_ID,
+                (int) readField(BLOCK_SIZE_BYTES),
+                (int) readField(SEGMENT_SIZE_BYTES),
+                readField(1),
+                readField(1));
+        new Manifest(Manifest.INHERITING_VERSION, OPTIONS.nodeName(), List.of(), run).writeTo(mount);
         if (input.readBoolean()) {
             mount.create(new WatermarkStore.Watermark(readField(1), readField(RUN_ID), input.readNumber()));
         }

@@ -48,6 +48,9 @@ final class Attempt extends OpenRequest {
         }
         if (!response.hasFailure()) {
             member.recordResponse(nowNanos);
+            // In an outage only the oldest call is sent, so every result of a slow member may follow its call's
+            // deadline.
+            member.clearRefusals();
             if (onLateResult != null) {
                 onLateResult.accept(response);
             }

@@ -4,6 +4,7 @@ import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call implements Runnable {
     enum Kind {
         READ,
+        REGISTRATION,
         RENEWAL,
         WRITE,
         STREAM
@@ -24,10 +26,14 @@ public final class Call implements Runnable {
     final Kind kind;
     final Completion completion;
 
-    /** Builds each attempt, except for a write. */
+    /** Builds each attempt, except for a write and a {@link #range}. */
     final @Nullable Supplier<Request.Builder> requestFactory;
 
     final @Nullable Command command;
+
+    /** The whole content of a read of keys. */
+    @Nullable
+    RangeRequest range;
 
     /** Merged into the request of each attempt of a write. */
     Request extraFields = Request.getDefaultInstance();
@@ -49,6 +55,9 @@ public final class Call implements Runnable {
 
     long queuedNanos;
 
+    /** The weight of the latest attempt. */
+    int sentWeight;
+
     /** The attempt that the call waits for; null while the call waits to be sent. */
     @Nullable
     Attempt attempt;
@@ -57,8 +66,9 @@ public final class Call implements Runnable {
     @Nullable
     Attempt openAttempts;
 
-    /** True once a renewal has been sent to a second member, while it waits for the first. */
-    boolean isDuplicated;
+    /** The latest attempt of a renewal on a second member, while it waits for the first. */
+    @Nullable
+    Attempt duplicate;
 
     /** When a renewal was started. */
     long startNanos;
@@ -100,6 +110,12 @@ public final class Call implements Runnable {
                 channel, request.hasRenewSessions() ? Kind.RENEWAL : Kind.READ, () -> request, null, completion);
     }
 
+    public static Call createRangeRead(NamespaceChannel channel, RangeRequest range, Completion completion) {
+        Call call = new Call(channel, Kind.READ, null, null, completion);
+        call.range = range;
+        return call;
+    }
+
     public static Call createRenewal(
             NamespaceChannel channel,
             Supplier<Request.Builder> requestFactory,
@@ -110,8 +126,9 @@ public final class Call implements Runnable {
         return call;
     }
 
-    static Call createRead(NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
-        return new Call(channel, Kind.READ, requestFactory, null, completion);
+    static Call createRegistration(
+            NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
+        return new Call(channel, Kind.REGISTRATION, requestFactory, null, completion);
     }
 
     public static Call createWrite(NamespaceChannel channel, Command command, Completion completion) {
@@ -169,6 +186,14 @@ public final class Call implements Runnable {
     @Override
     public void run() {
         start();
+    }
+
+    /** Returns true for a put that every feature level supports, and whose request has no extra fields. */
+    boolean isPlainPut() {
+        return command != null
+                && command.hasPut()
+                && !command.hasExpectedSettingsVersion()
+                && extraFields.getSerializedSize() == 0;
     }
 
     /** Returns true if a write that ends now, without a result, may be applied. */

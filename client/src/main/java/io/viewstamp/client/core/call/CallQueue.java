@@ -35,6 +35,7 @@ final class CallQueue {
 
     private int callCount;
     private int inFlightCount;
+    private int inFlightWeight;
     private int overloadCount;
     private long pausedUntilNanos;
 
@@ -62,6 +63,10 @@ final class CallQueue {
 
     int getInFlightCount() {
         return inFlightCount;
+    }
+
+    int getInFlightWeight() {
+        return inFlightWeight;
     }
 
     void add(Call call, long nowNanos) {
@@ -123,6 +128,8 @@ final class CallQueue {
         call.addOpenAttempt(attempt);
         call.attempt = attempt;
         inFlightCount++;
+        call.sentWeight = attempt.getWeight();
+        inFlightWeight += call.sentWeight;
         nextUnsent = call.next;
     }
 
@@ -132,6 +139,7 @@ final class CallQueue {
             call.attempt.member.removeCall();
             call.attempt = null;
             inFlightCount--;
+            inFlightWeight -= call.sentWeight;
         }
     }
 

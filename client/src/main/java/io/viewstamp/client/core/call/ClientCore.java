@@ -12,10 +12,12 @@ import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
+import io.viewstamp.timing.SharedUseDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The namespaces of one client. Passes the events of its timer and its connections to them. */
 public final class ClientCore {
@@ -30,6 +32,7 @@ public final class ClientCore {
     private final AnyNodeCalls anyNodeCalls;
     private final AtomicInteger pendingCallCount = new AtomicInteger();
     private final List<NamespaceChannel> channels = new ArrayList<>();
+    private @Nullable SharedUseDetector namespaceActivity;
     private long nextSweepNanos;
 
     public ClientCore(ClientSettings settings, ClientLoop loop, Transport transport, RandomGenerator random) {
@@ -60,6 +63,18 @@ public final class ClientCore {
             anyNodeCalls.failCalls(Failures.CLIENT_CLOSED);
             connections.disconnectAll();
         });
+    }
+
+    void recordNamespaceUse(long groupId, long nowNanos) {
+        if (runtime.getSettings().isolateNamespaces() && groupId != 0) {
+            namespaceActivity = namespaceActivity == null ? new SharedUseDetector(nowNanos) : namespaceActivity;
+            namespaceActivity.recordUse(groupId, nowNanos);
+        }
+    }
+
+    /** Returns true if each namespace must keep the weight of its calls in flight small. */
+    boolean isIsolatingNamespaces(long nowNanos) {
+        return namespaceActivity != null && namespaceActivity.isShared(nowNanos);
     }
 
     /** Counts one application call, unless the limit is reached. Callable from any thread. */

@@ -16,14 +16,17 @@ import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
+import io.viewstamp.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class NamespaceChannel {
     /** A call waits for a batch for at most its timeout divided by this. */
     private static final int BATCH_TIMEOUT_DIVISOR = 5;
+
+    private static final long RATE_REFUSAL_RETENTION_NANOS = 10 * SECOND_NANOS;
 
     /** A renewal behind a backlog gets a further attempt after each such part of its timeout. */
     private static final int BYPASS_TIMEOUT_DIVISOR = 4;
@@ -51,6 +56,8 @@ public final class NamespaceChannel {
     private @Nullable Object owner;
 
     private @Nullable Failure overloadFailure;
+    private @Nullable Failure rateRefusal;
+    private long rateRefusalNanos;
     private @Nullable Map<Integer, NamespaceChannel> channelsByPipelineIndex;
 
     /** The member that is known to have all established streams. */
@@ -139,6 +146,7 @@ public final class NamespaceChannel {
             calls.failCalls(List.of(call), getOverloadFailure());
         } else {
             addToCore();
+            core.recordNamespaceUse(getGroupId(), nowNanos);
             calls.enqueueCall(call, nowNanos);
             if (call.kind == Call.Kind.RENEWAL) {
                 call.startNanos = nowNanos;
@@ -162,7 +170,9 @@ public final class NamespaceChannel {
         if (!expiredCalls.isEmpty()) {
             calls.failCalls(
                     expiredCalls,
-                    Failures.createTimeout("timeout elapsed for namespace '" + name + "'", routes.getProblem()));
+                    Failures.createTimeout(
+                            "timeout elapsed for namespace '" + name + "'",
+                            Objects.requireNonNullElseGet(findRecentRateRefusal(), routes::getProblem)));
         }
         if (calls.hasQueuedCalls()) {
             outageDetector.onTimer(nowNanos);
@@ -207,7 +217,7 @@ public final class NamespaceChannel {
     }
 
     void onRouteChanged(Route route, NodeConnection sender) {
-        routes.offerRoute(route, sender);
+        routes.offerNotice(route, sender);
     }
 
     void onMembersChanged() {
@@ -286,6 +296,10 @@ public final class NamespaceChannel {
         for (Call call = calls.peekSendable(member, nowNanos);
                 call != null;
                 call = calls.peekSendable(member, nowNanos)) {
+            // Refusing the whole backlog again and again would take the CPU time that a restarted node needs to load.
+            if (call.kind != Call.Kind.RENEWAL && member.isBeingProbed(runtime, nowNanos)) {
+                return;
+            }
             long latestNanos = call.queuedNanos + (call.deadlineNanos - call.queuedNanos) / BATCH_TIMEOUT_DIVISOR;
             // The calls of a stalled queue must not take the whole window. One prompt response lets it grow.
             boolean skipsWindow = call.kind == Call.Kind.RENEWAL
@@ -312,24 +326,26 @@ public final class NamespaceChannel {
 
     /**
      * A renewal cannot overtake the bytes that are queued on its connection, and its member is not late while it answers those. After
-     * half of its timeout it therefore also goes to another member.
+     * a quarter of its timeout it therefore also goes to another member, and again after each further quarter if that one has refused it.
      */
     private void duplicateLateRenewals(long nowNanos) {
         for (Call call = calls.getQueue(Call.Kind.RENEWAL).getHead(); call != null; call = call.next) {
             bypassBacklog(call, nowNanos);
             Attempt first = call.attempt;
-            if (first == null || call.isDuplicated || first.previous != null) {
+            Attempt duplicate = call.duplicate;
+            if (first == null || first.previous != null || (duplicate != null && !duplicate.isAbandoned())) {
                 continue;
             }
-            long dueNanos = first.sentNanos + (call.deadlineNanos - first.sentNanos) / 2;
+            long dueNanos = (duplicate == null ? first : duplicate).sentNanos
+                    + (call.deadlineNanos - call.startNanos) / BYPASS_TIMEOUT_DIVISOR;
             if (nowNanos < dueNanos) {
                 runtime.wakeAt(dueNanos);
                 continue;
             }
             Member second = selector.selectSecondMember(first.member, nowNanos);
             if (second != null) {
-                call.isDuplicated = true;
-                call.addOpenAttempt(sendAttempt(call, second, nowNanos));
+                call.duplicate = sendAttempt(call, second, nowNanos);
+                call.addOpenAttempt(call.duplicate);
             }
         }
     }
@@ -354,17 +370,29 @@ public final class NamespaceChannel {
     }
 
     private Attempt sendAttempt(Call call, Member member, long nowNanos) {
-        Request.Builder request =
-                call.requestFactory == null ? calls.writes.createAttempt(call) : call.requestFactory.get();
-        long timeoutMillis =
-                call.deadlineNanos == NEVER ? 0 : Math.max(1, (call.deadlineNanos - nowNanos) / MILLISECOND_NANOS);
-        request.setGroupId(getGroupId()).setTimeoutMillis((int) Math.min(timeoutMillis, Integer.MAX_VALUE));
+        long remainingMillis = Math.max(1, (call.deadlineNanos - nowNanos) / MILLISECOND_NANOS);
+        int timeoutMillis = call.deadlineNanos == NEVER ? 0 : (int) Math.min(remainingMillis, Integer.MAX_VALUE);
         runtime.getMonitor().incrementCount(ClientCounter.ATTEMPTS);
         Attempt attempt = new Attempt(call, member, routes.getViewCount());
         if (selector.isPreferred(member)) {
             member.connection.retain();
         }
-        member.connection.sendRequest(request, attempt, nowNanos);
+        if (call.range != null) {
+            member.connection.sendFlatRequest(
+                    getGroupId(), Request.RANGE_FIELD_NUMBER, call.range, timeoutMillis, attempt, nowNanos);
+        } else if (call.isPlainPut()) {
+            Write write = calls.writes.createAttempt(call);
+            member.connection.sendFlatRequest(
+                    getGroupId(), Request.WRITE_FIELD_NUMBER, write, timeoutMillis, attempt, nowNanos);
+        } else {
+            Request.Builder request = call.requestFactory == null
+                    ? Request.newBuilder()
+                            .setWrite(calls.writes.createAttempt(call))
+                            .mergeFrom(call.extraFields)
+                    : call.requestFactory.get();
+            member.connection.sendRequest(
+                    request.setGroupId(getGroupId()).setTimeoutMillis(timeoutMillis), attempt, nowNanos);
+        }
         return attempt;
     }
 
@@ -388,7 +416,7 @@ public final class NamespaceChannel {
                     }
                 });
         calls.enqueueCall(
-                Call.createRead(this, writes::createRegistrationStep, completion)
+                Call.createRegistration(this, writes::createRegistrationStep, completion)
                         .withDeadline(computeRegistrationDeadlineNanos(nowNanos)),
                 nowNanos);
     }
@@ -415,6 +443,9 @@ public final class NamespaceChannel {
             queue.recordResult(attempt, response, nowNanos);
             if (call.kind == Call.Kind.STREAM) {
                 calls.establishStream(call);
+                if (call.isUrgent) {
+                    routes.markStandbyUrgent(nowNanos);
+                }
             } else {
                 calls.removeCall(call);
             }
@@ -478,6 +509,10 @@ public final class NamespaceChannel {
             }
             case OVERLOADED, OUT_OF_ORDER -> {
                 recordServing(attempt.member, nowNanos);
+                if (failure.getReason() == FailureReason.RATE_LIMITED) {
+                    rateRefusal = failure;
+                    rateRefusalNanos = nowNanos;
+                }
                 // No predecessor explains OUT_OF_ORDER for the first pending write, which must not retry in a loop.
                 if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
                     queue.recordOverload(runtime, failure, nowNanos);
@@ -513,7 +548,16 @@ public final class NamespaceChannel {
         outageDetector.onServed();
     }
 
+    /** A rate limit serves some calls between its refusals, and remains the likeliest cause of the timeouts of the others. */
+    private @Nullable Failure findRecentRateRefusal() {
+        return runtime.getNowNanos() - rateRefusalNanos < RATE_REFUSAL_RETENTION_NANOS ? rateRefusal : null;
+    }
+
     private Failure getOverloadFailure() {
+        Failure refusal = findRecentRateRefusal();
+        if (refusal != null) {
+            return Failures.createTimeout("namespace '" + name + "' cannot answer within the timeout", refusal);
+        }
         if (overloadFailure == null) {
             overloadFailure = Failures.create(
                     FailureCode.UNAVAILABLE,

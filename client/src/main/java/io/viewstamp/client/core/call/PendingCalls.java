@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The unfinished calls of one namespace, by queue, and the end of their attempts. Sends no attempt itself. */
 final class PendingCalls {
+    /** The responses of this many small calls keep an etcd loop busy for about 2 ms. */
+    private static final int MAX_ISOLATED_WEIGHT = 64;
+
     /** Bounds how often the calls are scanned while many of them time out. */
     private static final long MIN_SCAN_INTERVAL_NANOS = 5 * MILLISECOND_NANOS;
 
@@ -34,9 +37,10 @@ final class PendingCalls {
     private final ClientRuntime runtime;
     private final LongSupplier groupId;
     private final CallQueue renewals = new CallQueue();
-
-    /** Also holds the registration. */
     private final CallQueue reads = new CallQueue();
+
+    /** At most one call; separate, so that the writes that need it do not wait for a backlog of reads. */
+    private final CallQueue registrations = new CallQueue();
 
     /** Streams until their first message; separate, so that a node's limit on streams does not pause reads. */
     private final CallQueue openingStreams = new CallQueue();
@@ -65,12 +69,17 @@ final class PendingCalls {
     }
 
     boolean hasQueuedCalls() {
-        return !(reads.isEmpty() && writes.getQueue().isEmpty() && renewals.isEmpty() && openingStreams.isEmpty());
+        return !(reads.isEmpty()
+                && writes.getQueue().isEmpty()
+                && registrations.isEmpty()
+                && renewals.isEmpty()
+                && openingStreams.isEmpty());
     }
 
     boolean hasUnsentCalls() {
         return reads.hasUnsentCalls()
                 || writes.hasUnsentCalls()
+                || registrations.hasUnsentCalls()
                 || renewals.hasUnsentCalls()
                 || openingStreams.hasUnsentCalls();
     }
@@ -84,6 +93,7 @@ final class PendingCalls {
             case RENEWAL -> renewals;
             case WRITE -> writes.getQueue();
             case READ -> reads;
+            case REGISTRATION -> registrations;
             case STREAM -> openingStreams;
         };
     }
@@ -103,7 +113,11 @@ final class PendingCalls {
                 : selectOlder(
                         selectOlder(
                                 peekSendableWrite(member, nowNanos), openingStreams.peekSendable(runtime, nowNanos)),
-                        reads.peekSendable(runtime, nowNanos));
+                        exceedsIsolatedWeight(reads, nowNanos) ? null : reads.peekSendable(runtime, nowNanos));
+    }
+
+    private boolean exceedsIsolatedWeight(CallQueue queue, long nowNanos) {
+        return queue.getInFlightWeight() >= MAX_ISOLATED_WEIGHT && core.isIsolatingNamespaces(nowNanos);
     }
 
     /**
@@ -111,7 +125,12 @@ final class PendingCalls {
      * the window of reads at its minimum, so only one batch of them overtakes a read.
      */
     private @Nullable Call peekSendableWrite(Member member, long nowNanos) {
-        Call write = writes.peekSendable(runtime, member, nowNanos);
+        if (!registrations.isEmpty()) {
+            return registrations.peekSendable(runtime, nowNanos);
+        }
+        Call write = exceedsIsolatedWeight(writes.getQueue(), nowNanos)
+                ? null
+                : writes.peekSendable(runtime, member, nowNanos);
         return write != null
                         && writes.getQueue().getInFlightCount() >= CongestionWindow.BATCH_SIZE
                         && reads.hasUnsentCallBefore(write)
@@ -291,6 +310,7 @@ final class PendingCalls {
         List<Call> calls = new ArrayList<>();
         renewals.collectCalls(calls);
         writes.getQueue().collectCalls(calls);
+        registrations.collectCalls(calls);
         reads.collectCalls(calls);
         openingStreams.collectCalls(calls);
         calls.addAll(establishedStreams);

@@ -137,12 +137,11 @@ final class WritePipeline {
     }
 
     /** Builds an attempt of {@code call}. Numbering at the first attempt leaves no gap for a write that is never sent. */
-    Request.Builder createAttempt(Call call) {
+    Write createAttempt(Call call) {
         if (call.requestNumber == 0) {
             call.requestNumber = nextRequestNumber++;
         }
-        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command))
-                .mergeFrom(call.extraFields);
+        return createWrite(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command));
     }
 
     boolean isRegisteredAndIdle() {
@@ -151,12 +150,10 @@ final class WritePipeline {
 
     /** Returns the request that abandons every number used so far and frees the client-table entry. */
     Request.Builder createUnregistration() {
-        return createRequest(
-                nextRequestNumber,
-                nextRequestNumber,
-                Command.newBuilder()
-                        .setUnregisterClient(Empty.getDefaultInstance())
-                        .build());
+        Command command = Command.newBuilder()
+                .setUnregisterClient(Empty.getDefaultInstance())
+                .build();
+        return Request.newBuilder().setWrite(createWrite(nextRequestNumber, nextRequestNumber, command));
     }
 
     /**
@@ -183,13 +180,13 @@ final class WritePipeline {
         return uncertainWrites;
     }
 
-    private Request.Builder createRequest(long requestNumber, long lowestPendingNumber, Command command) {
-        return Request.newBuilder()
-                .setWrite(Write.newBuilder()
-                        .setClientId(clientId)
-                        .setRequestNumber(requestNumber)
-                        .setLowestPendingNumber(lowestPendingNumber)
-                        .setCommand(command));
+    private Write createWrite(long requestNumber, long lowestPendingNumber, Command command) {
+        return Write.newBuilder()
+                .setClientId(clientId)
+                .setRequestNumber(requestNumber)
+                .setLowestPendingNumber(lowestPendingNumber)
+                .setCommand(command)
+                .build();
     }
 
     private long getLowestPendingNumber() {

@@ -1,9 +1,12 @@
 package io.viewstamp.client.core.connection;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.spi.Transport;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionPool {
     /** Above this count, entries of unused addresses are discarded. */
     private static final int MAX_REMEMBERED_ADDRESSES = 1024;
+
+    /** Covers most responses to gets and puts. */
+    private static final int FRAME_BUFFER_BYTES = 1024;
 
     /** The users of the connections. */
     public interface Listener {
@@ -39,12 +45,15 @@ public final class ConnectionPool {
     /** Second connections that carry only renewals, opened while the first one has a backlog. */
     private final Map<String, NodeConnection> renewalConnections = new LinkedHashMap<>(0);
 
+    private final byte[] frameBuffer = new byte[FRAME_BUFFER_BYTES];
+    private final HandshakeBackoff handshakeBackoff;
     private long clusterId;
 
     public ConnectionPool(ClientRuntime runtime, Transport transport, Listener listener) {
         this.runtime = runtime;
         this.transport = transport;
         this.listener = listener;
+        this.handshakeBackoff = new HandshakeBackoff(runtime);
         this.clusterId = runtime.getSettings().clusterId();
     }
 
@@ -82,8 +91,22 @@ public final class ConnectionPool {
         return listener;
     }
 
+    HandshakeBackoff getHandshakeBackoff() {
+        return handshakeBackoff;
+    }
+
     long getClusterId() {
         return clusterId;
+    }
+
+    /** Protobuf would copy a direct buffer into a new array first. The response keeps no reference to either. */
+    Response parseResponse(ByteBuffer frame) throws InvalidProtocolBufferException {
+        int frameBytes = frame.remaining();
+        if (frameBytes > frameBuffer.length) {
+            return Response.parseFrom(frame);
+        }
+        frame.get(frameBuffer, 0, frameBytes);
+        return Response.parser().parseFrom(frameBuffer, 0, frameBytes);
     }
 
     /** Pins the first non-zero id. Returns false if {@code nodeClusterId} belongs to another cluster. */

@@ -5,6 +5,7 @@ import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.core.flow.RoundTripEstimator;
 import io.viewstamp.client.core.flow.SendScheduler;
@@ -78,6 +79,10 @@ public final class NodeConnection {
     private static final ExponentialBackoff RECONNECT_DELAY_NANOS =
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
 
+    /** From the start of a slow handshake that the node has ended until the next. A prompt retry would displace that of another client. */
+    private static final ExponentialBackoff DISPLACED_INTERVAL_NANOS =
+            new ExponentialBackoff(2 * SECOND_NANOS, 8 * SECOND_NANOS);
+
     private final ClientRuntime runtime;
     private final ConnectionPool pool;
     private final String address;
@@ -106,7 +111,9 @@ public final class NodeConnection {
     private boolean retained;
 
     private int failureCount;
+    private int displacedCount;
     private long reconnectNanos;
+    private long reservedAttemptNanos;
     private long keepOpenUntilNanos;
 
     /** True if requests are so far apart that {@link #responseTimer} would fire once for each. */
@@ -162,8 +169,17 @@ public final class NodeConnection {
 
     /** True from a request to connect until the handshake ends or is overdue. */
     public boolean isConnecting(long nowNanos) {
-        return connectRequested
-                || (connection != null && !ready && nowNanos < probeStartNanos + getHandshakeDelayNanos());
+        return nowNanos < getOverdueNanos(nowNanos);
+    }
+
+    /** Returns the earliest time at which the requested handshake is overdue, or {@code nowNanos} if there is none. */
+    public long getOverdueNanos(long nowNanos) {
+        if (connectRequested) {
+            // Other nodes need not wait while this one is being spared.
+            boolean isSpared = reconnectNanos > nowNanos + RECONNECT_DELAY_NANOS.maxDelay();
+            return isSpared ? nowNanos : Math.max(getAttemptNanos(), nowNanos) + UNACCEPTED_NANOS;
+        }
+        return connection != null && !ready ? probeStartNanos + getHandshakeDelayNanos() : nowNanos;
     }
 
     private long getHandshakeDelayNanos() {
@@ -232,32 +248,61 @@ public final class NodeConnection {
     public boolean ensureConnected(long nowNanos) {
         if (isInactive()) {
             connectRequested = true;
-            runtime.wakeAt(Math.max(reconnectNanos, nowNanos));
+            reservedAttemptNanos = pool.getHandshakeBackoff().reserveAttempt(nowNanos);
+            runtime.wakeAt(Math.max(getAttemptNanos(), nowNanos));
         }
         return ready;
     }
 
+    private long getAttemptNanos() {
+        return pool.getHandshakeBackoff().isActive() ? Math.max(reconnectNanos, reservedAttemptNanos) : reconnectNanos;
+    }
+
     /** Sends {@code message} under a new id. Requires {@link #isReady}. */
     public void sendRequest(Request.Builder message, OpenRequest request, long nowNanos) {
-        request.id = requests.add(request);
-        request.sentNanos = nowNanos;
+        openRequest(request, nowNanos);
         Request built = message.setId(request.id).build();
         if (featureLevel < FeatureLevel.CURRENT && FeatureGate.getRequiredLevel(built) > featureLevel) {
             refuseAsUnsupported(request);
             return;
         }
+        recordSend(request, built.getSerializedSize(), nowNanos);
+        sendMessage(built);
+    }
+
+    /** As {@link #sendRequest}, for a request that every feature level supports, and that has no other fields than these. */
+    public void sendFlatRequest(
+            long groupId,
+            int bodyFieldNumber,
+            MessageLite body,
+            int timeoutMillis,
+            OpenRequest request,
+            long nowNanos) {
+        openRequest(request, nowNanos);
+        byte[] frame = FlatRequests.encode(request.id, groupId, bodyFieldNumber, body, timeoutMillis);
+        recordSend(request, frame.length, nowNanos);
+        if (ready && connection != null) {
+            connection.send(frame);
+        }
+    }
+
+    private void openRequest(OpenRequest request, long nowNanos) {
+        request.id = requests.add(request);
+        request.sentNanos = nowNanos;
+    }
+
+    private void recordSend(OpenRequest request, int requestBytes, long nowNanos) {
         if (!scheduler.hasRequestsInFlight()) {
             sparse = nowNanos - waitingSinceNanos > RoundTripEstimator.MIN_TIMEOUT_NANOS;
             waitingSinceNanos = nowNanos;
         }
         if (request.kind != OpenRequest.Kind.LONG_RUNNING) {
-            request.weight = scheduler.recordSend(built.getSerializedSize());
+            request.weight = scheduler.recordSend(requestBytes);
         }
         if (probeStartNanos == NEVER) {
             responseTimer.wakeAt(getNextPingNanos(nowNanos));
         }
-        transfers.onRequestSent(built.getSerializedSize(), nowNanos);
-        sendMessage(built);
+        transfers.onRequestSent(requestBytes, nowNanos);
     }
 
     /** A node of an earlier release would ignore the fields that it does not know. */
@@ -309,7 +354,7 @@ public final class NodeConnection {
             leaveStoppingNode(nowNanos);
         }
         if (connection == null) {
-            if (connectRequested && isDue(reconnectNanos, nowNanos)) {
+            if (connectRequested && isDue(getAttemptNanos(), nowNanos)) {
                 connect(nowNanos);
             }
         } else if (probeStartNanos != NEVER) {
@@ -353,8 +398,16 @@ public final class NodeConnection {
             timeoutCount += ready ? 1 : 0;
             failUnavailable(ready ? "no response to ping" : "no response to the handshake");
         } else if (isDue(suspicionNanos, nowNanos)) {
+            if (isHandshakeSlow(nowNanos)) {
+                pool.getHandshakeBackoff().recordSlowHandshake(address);
+            }
             setSuspicion(true, isDue(suspicionNanos + UNRESPONSIVE_NANOS, nowNanos));
         }
+    }
+
+    /** A proxy closes the connection to a dead node at once. An overloaded node closes it when later ones displace it. */
+    private boolean isHandshakeSlow(long nowNanos) {
+        return accepted && !ready && nowNanos - probeStartNanos >= UNACCEPTED_NANOS;
     }
 
     private long getFailureTimeoutNanos() {
@@ -453,6 +506,7 @@ public final class NodeConnection {
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setClusterId(pool.getClusterId())
                 .setAccessToken(accessToken)
+                .setIsGateway(runtime.getSettings().isGateway())
                 .setFeatureLevel(FeatureLevel.CURRENT)
                 .build());
         probeStartNanos = nowNanos;
@@ -479,7 +533,7 @@ public final class NodeConnection {
                 completeHandshake(HelloReply.parseFrom(frame), nowNanos);
                 return;
             }
-            Response response = Response.parseFrom(frame);
+            Response response = pool.parseResponse(frame);
             failureCount = 0;
             if (frameBytes >= BULK_FRAME_BYTES || response.hasUploadProgress() || scheduler.hasBatchInFlight()) {
                 lastBulkTransferNanos = nowNanos;
@@ -581,11 +635,18 @@ public final class NodeConnection {
             ready = true;
             runtime.getMonitor().incrementCount(ClientCounter.CONNECTIONS);
             lastFailure = null;
+            displacedCount = 0;
+            pool.getHandshakeBackoff().recordCompletedHandshake();
             pool.getListener().onConnectionChanged(this);
         }
     }
 
     private void failUnavailable(String reason) {
+        if (isHandshakeSlow(runtime.getNowNanos())) {
+            pool.getHandshakeBackoff().recordSlowHandshake(address);
+            reconnectNanos =
+                    probeStartNanos + DISPLACED_INTERVAL_NANOS.getJitteredDelay(displacedCount++, runtime.getRandom());
+        }
         fail(FailureCode.UNAVAILABLE, reason);
     }
 
@@ -607,8 +668,8 @@ public final class NodeConnection {
         lastFailure = failure.toBuilder()
                 .setMessage("node " + address + ": " + failure.getMessage())
                 .build();
-        reconnectNanos =
-                runtime.getNowNanos() + RECONNECT_DELAY_NANOS.getJitteredDelay(failureCount++, runtime.getRandom());
+        long delayNanos = RECONNECT_DELAY_NANOS.getJitteredDelay(failureCount++, runtime.getRandom());
+        reconnectNanos = Math.max(reconnectNanos, runtime.getNowNanos() + delayNanos);
         pool.getListener().onConnectionChanged(this);
     }
 }

@@ -38,6 +38,10 @@ public abstract class OpenRequest {
         };
     }
 
+    public int getWeight() {
+        return weight;
+    }
+
     /** True if no call waits for the response any more. */
     protected boolean isAbandoned() {
         return false;

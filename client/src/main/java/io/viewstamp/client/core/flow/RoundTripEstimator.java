@@ -8,8 +8,8 @@ import io.viewstamp.timing.DecayingPeak;
 
 /** The response times of one node. All of its state decays with time, so no past stall affects a later call. */
 public final class RoundTripEstimator {
-    /** Above the usual pause of a healthy process. */
-    public static final long MIN_TIMEOUT_NANOS = 25 * MILLISECOND_NANOS;
+    /** Above the usual pause of a healthy process, and above its backlog after a failover, which pings would lengthen. */
+    public static final long MIN_TIMEOUT_NANOS = 40 * MILLISECOND_NANOS;
 
     private static final long MAX_SAMPLE_NANOS = 2 * SECOND_NANOS;
     private static final double DECAY_TIME_NANOS = 3.0 * SECOND_NANOS;
@@ -38,6 +38,11 @@ public final class RoundTripEstimator {
 
     public long getMeanNanos() {
         return (long) meanNanos;
+    }
+
+    /** Returns by how much the mean exceeds the shortest recent round trip. */
+    public long getMeanQueueDelayNanos() {
+        return getMeanNanos() - base.getNanos();
     }
 
     /** Returns the time after which a response is later than the recent ones. */

@@ -146,7 +146,10 @@ abstract class AnyNodeCall {
             fail(Failures.createTimeout("timeout elapsed", problem));
             return;
         }
-        if (nowNanos >= nextAttemptNanos) {
+        if (nowNanos >= nextAttemptNanos && connection != null && connection.isConnecting(nowNanos)) {
+            // A handshake with each further node would multiply the load that delays this one.
+            nextAttemptNanos = connection.getOverdueNanos(nowNanos);
+        } else if (nowNanos >= nextAttemptNanos) {
             if (connection != null) {
                 timeoutCount++;
                 if (attempt != null) {
@@ -215,9 +218,10 @@ abstract class AnyNodeCall {
                     hasImmediateResponse() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING,
                     (response, receivedNanos) -> onResponse(attemptNumber, response, receivedNanos));
             target.sendRequest(createRequest(nowNanos), attempt, nowNanos);
-            if (!hasImmediateResponse()) {
-                nextAttemptNanos = NEVER;
-            }
+            nextAttemptNanos = hasImmediateResponse()
+                    ? Math.max(
+                            nextAttemptNanos, nowNanos + target.getRoundTrips().getTimeoutNanos(nowNanos))
+                    : NEVER;
         }
     }
 

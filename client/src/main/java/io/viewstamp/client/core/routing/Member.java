@@ -15,6 +15,12 @@ public final class Member {
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
     private static final long REFUSAL_PERIOD_NANOS = 5 * SECOND_NANOS;
 
+    /** A view change can explain fewer refusals in a row. */
+    private static final int OUTAGE_REFUSAL_COUNT = 2;
+
+    /** A member that has refused nothing for this long may have accepted the probe, which a slow disk can delay further. */
+    private static final long MAX_PROBE_NANOS = SECOND_NANOS;
+
     public final NodeConnection connection;
 
     /** The calls whose latest attempt waits for this member. */
@@ -26,6 +32,9 @@ public final class Member {
     private long refusingUntilNanos;
     private int refusalCount;
     private boolean connected;
+
+    /** According to the latest notice of another member. */
+    boolean isSick;
 
     Member(NodeConnection connection) {
         this.connection = connection;
@@ -73,6 +82,19 @@ public final class Member {
         return nowNanos < refusingUntilNanos;
     }
 
+    /**
+     * Returns true if the member has just refused repeatedly, and a call is finding out if it still does. Then requests a
+     * wake-up for the end of that condition.
+     */
+    public boolean isBeingProbed(ClientRuntime runtime, long nowNanos) {
+        long endNanos = retryNanos + MAX_PROBE_NANOS;
+        boolean isProbed = refusalCount >= OUTAGE_REFUSAL_COUNT && hasCalls() && nowNanos < endNanos;
+        if (isProbed) {
+            runtime.wakeAt(endNanos);
+        }
+        return isProbed;
+    }
+
     /** Returns the time before which the member gets no further attempt. */
     long getRetryNanos() {
         return Math.max(retryNanos, lateUntilNanos);
@@ -93,7 +115,7 @@ public final class Member {
         }
     }
 
-    void clearRefusals() {
+    public void clearRefusals() {
         refusingUntilNanos = 0;
         retryNanos = 0;
         refusalCount = 0;

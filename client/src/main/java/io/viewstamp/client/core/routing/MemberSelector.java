@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * there is one.
  *
  * <p>A group with many clients asks them to <em>spread</em>. Each then prefers the members in its own random order, which no view
- * changes, so a failure moves only a part of the clients. See journal/decisions/client-policy.md.
+ * changes, so a failure moves only a part of the clients. An overloaded member loses its rank. See journal/decisions/client-policy.md.
  */
 public final class MemberSelector {
     /** For a member that answers pings but not calls. It may be cut off, or only wait for a disk or a view change. */
@@ -39,6 +39,7 @@ public final class MemberSelector {
 
     private final ClientRuntime runtime;
     private final ConnectionPool connections;
+    private final SlowMemberTimer slowMemberTimer;
 
     /** The primary, and then the primaries of the following views. */
     private List<Member> members = List.of();
@@ -59,6 +60,7 @@ public final class MemberSelector {
     public MemberSelector(ClientRuntime runtime, ConnectionPool connections) {
         this.connections = connections;
         this.runtime = runtime;
+        this.slowMemberTimer = new SlowMemberTimer(runtime.getRandom());
     }
 
     public List<Member> getMembers() {
@@ -91,6 +93,7 @@ public final class MemberSelector {
     public boolean mustMoveStreams(Member member) {
         boolean inUse = member == getPrimary() || (isPreferred(member) && member != formerPrimary);
         return member.connection.isUnresponsive()
+                || (member.isSick && hasConnectedMember(runtime.getNowNanos()))
                 || (member.connection.isSuspected()
                         && !inUse
                         && !member.connection.isDownloading(runtime.getNowNanos()));
@@ -137,6 +140,26 @@ public final class MemberSelector {
         updateCandidates();
     }
 
+    /**
+     * Returns true if a member has become sick. The timeouts of a member grow with its own response times, so its calls would
+     * otherwise wait for seconds. The notices of a sick {@code sender} may be seconds old, and are ignored.
+     */
+    boolean setSickMembers(List<String> addresses, NodeConnection sender, long nowNanos) {
+        if (members.stream().anyMatch(member -> member.connection == sender && member.isSick)) {
+            return false;
+        }
+        boolean hasNewSickMember = false;
+        for (Member member : members) {
+            boolean wasSick = member.isSick;
+            member.isSick = addresses.contains(member.connection.getAddress());
+            if (member.isSick && !wasSick) {
+                hasNewSickMember = true;
+                member.markLateUntil(nowNanos + SECOND_NANOS);
+            }
+        }
+        return hasNewSickMember;
+    }
+
     void onViewChanged(long nowNanos) {
         members.forEach(Member::clearRefusals);
         lateCount = 0;
@@ -165,6 +188,18 @@ public final class MemberSelector {
                         * (spreading ? SPREAD_DIAL_DELAY_FACTOR : 1);
     }
 
+    /** Makes a spread client prefer a member to which it is already connected, if {@code serving} has been slow for long. */
+    void leaveSlowMember(Member serving, long nowNanos) {
+        if (spreading && isPreferred(serving) && slowMemberTimer.pollExpiry(serving.connection, nowNanos)) {
+            candidates.stream()
+                    .filter(member -> member != serving && isUsable(member, nowNanos))
+                    .findFirst()
+                    .ifPresent(successor -> candidates = candidates.stream()
+                            .sorted(Comparator.comparing(member -> member != successor))
+                            .toList());
+        }
+    }
+
     public void recordServing(Member member) {
         member.clearRefusals();
         served = true;
@@ -172,7 +207,7 @@ public final class MemberSelector {
         lateCount = 0;
     }
 
-    /** Returns false if every member has failed, refused or been late. */
+    /** Returns false if every member is sick, or has failed, refused or been late. */
     boolean hasHealthyMember(long nowNanos) {
         for (Member member : members) {
             if (isHealthy(member, nowNanos)) {
@@ -183,7 +218,7 @@ public final class MemberSelector {
     }
 
     private static boolean isHealthy(Member member, long nowNanos) {
-        return !member.isLate(nowNanos) && !member.isRefusing(nowNanos);
+        return !member.isSick && !member.isLate(nowNanos) && !member.isRefusing(nowNanos);
     }
 
     /** Returns true if a healthy member that is not stopping has a ready connection. */

@@ -135,11 +135,17 @@ public final class RouteTracker {
     /** Notes a response that only a serving member gives. */
     public void recordServing(Member member, long nowNanos) {
         selector.recordServing(member);
+        selector.leaveSlowMember(member, nowNanos);
         nextResolveNanos = NEVER;
         resolveCount = 0;
         lastError = null;
         cancelResolve();
         checkStandby(nowNanos);
+    }
+
+    /** Call this when a stream of grants is established. */
+    public void markStandbyUrgent(long nowNanos) {
+        standby.markUrgent(nowNanos);
     }
 
     /** Called regularly while the namespace is in use. */
@@ -179,6 +185,20 @@ public final class RouteTracker {
         }
     }
 
+    /** As {@link #offerRoute}, for a route_change notice. */
+    public void offerNotice(Route notice, NodeConnection sender) {
+        offerRoute(notice, sender);
+        Route current = route;
+        if (current != null && notice.getGroupId() == current.getGroupId() && compareViews(notice, current) == 0) {
+            List<String> addresses = notice.getSickNodesList().stream()
+                    .map(node -> findAddress(current, node))
+                    .toList();
+            if (selector.setSickMembers(addresses, sender, runtime.getNowNanos())) {
+                listener.onMembersChanged();
+            }
+        }
+    }
+
     private boolean isPrimaryConnected() {
         Member primary = selector.getPrimary();
         return route != null
@@ -201,8 +221,10 @@ public final class RouteTracker {
         installRoute(newRoute);
         viewCount++;
         selector.onViewChanged(nowNanos);
-        if (!selector.getCandidates().equals(formerCandidates)) {
+        if (formerCandidates.isEmpty()) {
             standby.restart(nowNanos);
+        } else if (!selector.getCandidates().equals(formerCandidates)) {
+            standby.restartAfterFailure(nowNanos);
         }
         cancelResolve();
         if (formerPrimary != null

@@ -21,6 +21,9 @@ final class StandbyConnection {
 
     private static final long MAX_DELAY_NANOS = 20 * SECOND_NANOS;
 
+    /** For a client that waits for grants. It leaves a deposed primary only once another member reports the new view. */
+    private static final long MAX_URGENT_DELAY_NANOS = SECOND_NANOS;
+
     /** After a failed attempt to connect. The next attempt prefers a member that is not suspected. */
     private static final long RETRY_DELAY_NANOS = 3 * SECOND_NANOS;
 
@@ -32,6 +35,10 @@ final class StandbyConnection {
     private @Nullable NodeConnection connection;
     private boolean checkPending;
     private long nextCheckNanos;
+    private boolean isUrgent;
+
+    /** The end of the delay that follows the latest change of the primary or loss of a connection. */
+    private long failureDelayEndNanos = Long.MIN_VALUE;
 
     StandbyConnection(ClientRuntime runtime, OpenRequest.Receiver routeReceiver) {
         this.runtime = runtime;
@@ -40,13 +47,37 @@ final class StandbyConnection {
 
     void restart(long nowNanos) {
         connection = null;
-        nextCheckNanos = nowNanos + runtime.getRandom().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+        nextCheckNanos = isUrgent ? drawUrgentCheckNanos(nowNanos) : drawCheckNanos(nowNanos);
+    }
+
+    /** All clients of the failed node call this together, so it always takes the long delay. */
+    void restartAfterFailure(long nowNanos) {
+        connection = null;
+        nextCheckNanos = drawCheckNanos(nowNanos);
+        failureDelayEndNanos = nextCheckNanos;
+    }
+
+    /** Shortens each delay that does not follow a failure. */
+    void markUrgent(long nowNanos) {
+        if (!isUrgent) {
+            isUrgent = true;
+            nextCheckNanos = Math.min(nextCheckNanos, drawUrgentCheckNanos(nowNanos));
+        }
+    }
+
+    private long drawCheckNanos(long nowNanos) {
+        return nowNanos + runtime.getRandom().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+    }
+
+    private long drawUrgentCheckNanos(long nowNanos) {
+        long delayNanos = runtime.getRandom().nextLong(MAX_URGENT_DELAY_NANOS / 2, MAX_URGENT_DELAY_NANOS);
+        return Math.max(failureDelayEndNanos, nowNanos + delayNanos);
     }
 
     /** {@code members} are in the order of preference, and {@code memberInUse} has received the latest call. */
     void checkIfDue(List<Member> members, @Nullable Member memberInUse, long groupId, long nowNanos) {
         if (memberInUse != null && memberInUse.connection == connection) {
-            restart(nowNanos);
+            restartAfterFailure(nowNanos);
         }
         if (nowNanos < nextCheckNanos
                 || members.size() < 2
@@ -56,9 +87,9 @@ final class StandbyConnection {
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
         connection = members.stream()
                 .filter(member -> member != memberInUse)
-                .map(member -> member.connection)
-                .min(Comparator.comparing(NodeConnection::isSuspected))
-                .orElseThrow();
+                .min(Comparator.comparing(member -> member.isSick || member.connection.isSuspected()))
+                .orElseThrow()
+                .connection;
         connection.keepOpenUntil(nowNanos + 2 * CHECK_INTERVAL_NANOS);
         checkPending = true;
         if (connection.ensureConnected(nowNanos)) {
@@ -74,7 +105,7 @@ final class StandbyConnection {
             connection = null;
             nextCheckNanos = nowNanos + RETRY_DELAY_NANOS;
         } else if (!changed.isReady()) {
-            restart(nowNanos);
+            restartAfterFailure(nowNanos);
         } else if (checkPending) {
             checkPending = false;
             changed.sendRequest(

@@ -18,9 +18,11 @@ public record ClientSettings(
         double driftMarginFraction,
         int maxPendingCalls,
         boolean standbyConnections,
+        boolean isolateNamespaces,
         long clusterId,
         UnaryOperator<String> addressTranslator,
-        Supplier<String> accessToken) {
+        Supplier<String> accessToken,
+        boolean isGateway) {
     public ClientSettings {
         if (endpoints.isEmpty()) {
             throw new IllegalArgumentException("endpoints is empty; expected at least one HOST:PORT");

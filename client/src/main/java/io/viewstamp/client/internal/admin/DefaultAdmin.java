@@ -24,6 +24,7 @@ import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.ExportReplicaRequest;
@@ -37,6 +38,7 @@ import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaits;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NamespaceSettings;
@@ -110,11 +112,19 @@ public final class DefaultAdmin implements Admin {
 
     @Override
     public void setQuota(String name, long quotaBytes) {
+        changeSettings(
+                name,
+                Command.newBuilder().setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes)));
+    }
+
+    @Override
+    public void configureNamespace(String name, NamespaceConfiguration change) {
+        changeSettings(name, Command.newBuilder().setConfigure(change));
+    }
+
+    private void changeSettings(String name, Command.Builder command) {
         DefaultRawNamespace namespace = rawNamespaces.apply(name).withTimeoutNanos(timeoutNanos);
-        Command command = Command.newBuilder()
-                .setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes))
-                .build();
-        Blocking.call(() -> namespace.changeSettings(command));
+        Blocking.call(() -> namespace.changeSettings(command.build()));
     }
 
     @Override
@@ -142,23 +152,29 @@ public final class DefaultAdmin implements Admin {
         if (request.hasLockWait()) {
             requireLockWaitSupport();
         }
+        if (!Configurations.isEmpty(request.getCreateNamespace().getConfiguration())) {
+            requireNodeLevel(getLocalStatus(), "a namespace with a configuration", FeatureLevel.CONFIGURATIONS);
+        }
         return Admin.super.call(request);
     }
 
-    /** Checks the feature levels here, because a node of release 0.3.0 would ignore a stated wait. */
-    private void requireLockWaitSupport() {
-        ClusterStatus status = getLocalStatus();
+    /** The client checks the feature levels, because a node of release 0.3.0 would ignore the new fields of a request. */
+    private static void requireNodeLevel(ClusterStatus status, String feature, int level) {
         List<String> outdatedNodes = status.getNodesList().stream()
-                .filter(node ->
-                        !node.getState().equals("removed") && node.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT)
+                .filter(node -> !node.getState().equals("removed") && node.getFeatureLevel() < level)
                 .map(NodeStatus::getName)
                 .toList();
         if (!outdatedNodes.isEmpty()) {
             throw ViewstampException.of(
                     FailureCode.FAILED_PRECONDITION,
-                    "a lock wait is refused while the nodes " + outdatedNodes + " have a feature_level below "
-                            + FeatureLevel.STATED_LOCK_WAIT + "; upgrade or remove them");
+                    feature + " is refused while the nodes " + outdatedNodes + " have a feature_level below " + level
+                            + "; upgrade or remove them");
         }
+    }
+
+    private void requireLockWaitSupport() {
+        ClusterStatus status = getLocalStatus();
+        requireNodeLevel(status, "a lock wait", FeatureLevel.STATED_LOCK_WAIT);
         List<String> removedMembers = status.getNodesList().stream()
                 .filter(node -> node.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT)
                 .map(NodeStatus::getName)
@@ -309,6 +325,9 @@ public final class DefaultAdmin implements Admin {
                         .setNamespace(name)
                         .setReplicaCount(replicaCount)
                         .setQuotaBytes(chooseQuotaBytes(verified))
+                        // The chosen nodes belong to the backup's cluster.
+                        .setConfiguration(verified.settings().getConfiguration().toBuilder()
+                                .clearChosenNodes())
                         .setRestore(true)
                         .setRestoredKeyCount(total.keyCount())
                         .setRestoredBytes(total.byteCount())

@@ -18,6 +18,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.ObserveLeaderRequest;
+import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchRequest;
@@ -87,6 +88,17 @@ public final class DefaultRawNamespace implements RawNamespace {
 
     @Override
     public CompletableFuture<Response> call(Request request) {
+        return call(request, 0);
+    }
+
+    @Override
+    public CompletableFuture<Response> call(Request request, int pipelineIndex) {
+        if (pipelineIndex == 0
+                && request.hasRange()
+                && request.getReleaseBarrier() == 0
+                && request.getReleaseTicket() == 0) {
+            return readRange(request.getRange(), response -> response);
+        }
         return switch (request.getBodyCase()) {
             case RANGE,
                     READ_TXN,
@@ -100,7 +112,8 @@ public final class DefaultRawNamespace implements RawNamespace {
                     GET_NAMESPACE_INFO,
                     LIST_SESSIONS,
                     ACQUIRE_TICKET,
-                    RETURN_TICKET -> read(request.toBuilder(), request, response -> response);
+                    RETURN_TICKET ->
+                read(selectChannel(pipelineIndex), request.toBuilder(), request, response -> response);
             case REPORT_EXIT -> {
                 context.runOnLoop(
                         () -> channel.setKnownGroupId(request.getReportExit().getGroupId()));
@@ -124,10 +137,7 @@ public final class DefaultRawNamespace implements RawNamespace {
         if (command.hasRegisterClient() || command.hasUnregisterClient()) {
             return rejectCall("command " + command.getBodyCase() + " is reserved for the client");
         }
-        // Only the original channel is certain to know a pinned group.
-        NamespaceChannel pipelineChannel =
-                pipelineIndex == 0 || pinnedGroupId != 0 ? channel : channel.getPipelineChannel(pipelineIndex);
-        return write(pipelineChannel, command, extraFields, Response::getWrite);
+        return write(selectChannel(pipelineIndex), command, extraFields, Response::getWrite);
     }
 
     @Override
@@ -147,8 +157,24 @@ public final class DefaultRawNamespace implements RawNamespace {
 
     /** Submits {@code request}, whose content is {@code body}. */
     public <T> CompletableFuture<T> read(Request.Builder request, MessageLite body, Function<Response, T> decoder) {
+        return read(channel, request, body, decoder);
+    }
+
+    /** Only the original channel is certain to know a pinned group. */
+    private NamespaceChannel selectChannel(int pipelineIndex) {
+        return pipelineIndex == 0 || pinnedGroupId != 0 ? channel : channel.getPipelineChannel(pipelineIndex);
+    }
+
+    private <T> CompletableFuture<T> read(
+            NamespaceChannel readChannel, Request.Builder request, MessageLite body, Function<Response, T> decoder) {
         ResponseFuture<T> future = new ResponseFuture<>(context, decoder);
-        submitCall(Call.createRead(channel, request, future), body, future);
+        submitCall(Call.createRead(readChannel, request, future), body, future);
+        return future;
+    }
+
+    public <T> CompletableFuture<T> readRange(RangeRequest range, Function<Response, T> decoder) {
+        ResponseFuture<T> future = new ResponseFuture<>(context, decoder);
+        submitCall(Call.createRangeRead(channel, range, future), range, future);
         return future;
     }
 

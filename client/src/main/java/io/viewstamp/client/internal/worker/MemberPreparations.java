@@ -25,6 +25,7 @@ final class MemberPreparations {
 
     private boolean isSerialCallbackQueued;
     private boolean isReporting;
+    private long lastPreparedNanos = Long.MIN_VALUE;
 
     MemberPreparations(DefaultShardMembership membership) {
         this.membership = membership;
@@ -33,6 +34,10 @@ final class MemberPreparations {
     @Nullable
     ShardPreparation findPreparation(int shard) {
         return preparations.get(shard);
+    }
+
+    long getLastPreparedNanos() {
+        return lastPreparedNanos;
     }
 
     /** With {@code isComplete}, also ends the preparations that {@code list} lacks. */
@@ -88,6 +93,9 @@ final class MemberPreparations {
     }
 
     private void addResult(ShardPreparation preparation, boolean isPrepared) {
+        if (isPrepared) {
+            lastPreparedNanos = membership.getSession().getContext().getNowNanos();
+        }
         if (preparation.equals(preparations.get(preparation.shard))) {
             unsentResults.put(
                     preparation.shard,

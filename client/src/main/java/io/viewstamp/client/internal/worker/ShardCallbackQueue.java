@@ -7,6 +7,7 @@ import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.spi.IoThreads;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -54,6 +55,11 @@ final class ShardCallbackQueue {
     static boolean isCallbackBlocking(Predicate<DefaultShardMembership> awaited) {
         Owner owner = CURRENT_OWNER.get();
         return IoThreads.isStartingBlockingCall() && owner != null && awaited.test(owner.getMembership());
+    }
+
+    /** Returns the owner of the callback that runs on this thread. */
+    static Owner getCurrentOwner() {
+        return Objects.requireNonNull(CURRENT_OWNER.get(), "the thread runs no shard callback");
     }
 
     void submitCallback(Owner owner, Runnable body) {

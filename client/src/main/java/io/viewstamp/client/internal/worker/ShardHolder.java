@@ -160,6 +160,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
                 queuedNanos = context.getNowNanos();
                 timer.wakeAt(queuedNanos + getHangTimeoutNanos());
                 queue.submitCallback(this, this::runOnAcquired);
+                checkPreparation(queuedNanos);
             }
         });
     }
@@ -249,18 +250,31 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         }
     }
 
-    private void failAcquisition() {
+    void failAcquisition() {
         if (ownership.isLeader() && fault == null) {
             fault = SHARD_RESIGN_REASON_ACQUIRE_FAILED;
             membership.declineShard(this);
         }
     }
 
+    /** A running {@code onPrepare} delays the acquisition only for the rest of the preparation timeout. */
+    private void checkPreparation(long nowNanos) {
+        if (preparation == null || !preparation.isCallbackRunning()) {
+            return;
+        }
+        if (nowNanos < preparation.getDeadlineNanos()) {
+            timer.wakeAt(preparation.getDeadlineNanos());
+        } else {
+            onQueueBlocked();
+        }
+    }
+
     private void checkDeadline() {
+        long nowNanos = context.getNowNanos();
+        checkPreparation(nowNanos);
         if (!isReleasing && phase.get() != Phase.QUEUED) {
             return;
         }
-        long nowNanos = context.getNowNanos();
         boolean isForcible = isReleasing && membership.getOptions().hasForcedRelease();
         long deadlineNanos;
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.

@@ -25,13 +25,28 @@ final class ShardPreparation implements ShardCallbackQueue.Owner {
     final long id;
     private final DefaultShardMembership membership;
     private final ShardCallbackQueue queue;
+    private final long startNanos;
     private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.QUEUED);
+
+    /** True from the submission of {@code onPrepare} until it has returned or has been skipped. */
+    private boolean isCallbackPending;
 
     ShardPreparation(DefaultShardMembership membership, int shard, long id) {
         this.membership = membership;
         this.shard = shard;
         this.id = id;
         this.queue = membership.getRegistry().retainQueue(membership, shard);
+        this.startNanos = membership.getSession().getContext().getNowNanos();
+    }
+
+    boolean isCallbackRunning() {
+        return isCallbackPending && phase.get() == Phase.STARTED;
+    }
+
+    /** As in the set, each completed preparation of the member restarts the preparation timeout. */
+    long getDeadlineNanos() {
+        return Math.max(startNanos, membership.getPreparations().getLastPreparedNanos())
+                + membership.getOptions().getPreparationTimeout().toNanos();
     }
 
     @Override
@@ -50,12 +65,16 @@ final class ShardPreparation implements ShardCallbackQueue.Owner {
 
     /** On the loop, {@code onReturned} runs when the callback has returned, and {@code onResult} gets true for a success. */
     void start(Runnable onReturned, Consumer<Boolean> onResult) {
+        isCallbackPending = true;
         queue.submitCallback(this, () -> {
             if (phase.compareAndSet(Phase.QUEUED, Phase.STARTED)
                     && !SerialExecutor.runListener(() -> runOnPrepare(onResult))) {
                 runOnLoop(() -> onResult.accept(false));
             }
-            runOnLoop(onReturned);
+            runOnLoop(() -> {
+                isCallbackPending = false;
+                onReturned.run();
+            });
         });
     }
 

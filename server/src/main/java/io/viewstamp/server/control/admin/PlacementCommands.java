@@ -3,6 +3,7 @@ package io.viewstamp.server.control.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -11,6 +12,7 @@ import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.Capacities;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -46,6 +48,10 @@ final class PlacementCommands {
 
         long copyBytes() {
             return replica.getCopyBytes();
+        }
+
+        PlacementConstraints getConstraints() {
+            return Constraints.toConstraints(replica.getInfo().getConfiguration());
         }
 
         PrimaryState getPrimaryState() {
@@ -99,21 +105,25 @@ final class PlacementCommands {
         // Balancing may swap a member as soon as the size is reached.
         return reconfigure(
                 group.descriptor(),
-                chooseResizedMembers(group.descriptor(), replicaCount, group.featureLevel(), group.copyBytes()),
+                chooseResizedMembers(group, replicaCount),
                 members -> members.size() == replicaCount,
                 binding,
                 deadlineNanos);
     }
 
-    private List<String> chooseResizedMembers(
-            GroupDescriptor group, int replicaCount, int featureLevel, long copyBytes) {
+    private List<String> chooseResizedMembers(ServingGroup serving, int replicaCount) {
+        GroupDescriptor group = serving.descriptor();
+        int featureLevel = serving.featureLevel();
+        long copyBytes = serving.copyBytes();
         List<String> target = context.directory().getTargetMembers(group.groupId());
         if (target.size() != replicaCount) {
             target = group.members().size() == replicaCount
                     ? group.members()
-                    : placement.chooseResizedMembers(group.groupId(), replicaCount, featureLevel, copyBytes);
+                    : placement.chooseResizedMembers(
+                            group.groupId(), replicaCount, featureLevel, copyBytes, serving.getConstraints());
         }
         if (target.size() != replicaCount) {
+            Constraints.requireLabelledNodes(context, serving.getConstraints(), replicaCount);
             OutdatedNodes.requireLevel(Capacities.listCandidates(context, group.members()), featureLevel);
             Capacities.requireCandidates(
                     context, group.members(), replicaCount - group.members().size(), copyBytes);
@@ -126,6 +136,7 @@ final class PlacementCommands {
             ServingGroup serving, List<String> nodes, RequestBinding binding, long deadlineNanos) {
         GroupDescriptor group = serving.descriptor();
         Arguments.checkMembers(context, nodes);
+        Constraints.checkMembers(context, serving.getConstraints(), nodes);
         List<String> added =
                 nodes.stream().filter(node -> !group.members().contains(node)).toList();
         added.forEach(this::checkReachable);

@@ -12,6 +12,7 @@ import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.server.control.admin.PlacementCommands.ServingGroup;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -72,6 +73,7 @@ final class PrimaryTransfer {
                     : completedFuture(Optional.empty());
         }
         checkGroupMember();
+        Constraints.checkPrimary(serving.getConstraints(), context.requireMember(node));
         if (!isStateUnchanged) {
             return completedFuture(Optional.of(placementCommands.createBinding(serving)));
         }

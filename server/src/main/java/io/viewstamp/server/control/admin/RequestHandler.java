@@ -7,6 +7,7 @@ import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -28,6 +29,7 @@ import io.viewstamp.server.control.catalog.ClusterInitializer;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.catalog.RecoveryPreviews;
 import io.viewstamp.server.control.cluster.Arguments;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlException;
@@ -369,6 +371,9 @@ public final class RequestHandler {
         if (create.getReplicaCount() != 0) {
             Arguments.checkReplicaCount(create.getReplicaCount());
         }
+        Configurations.findError(create.getConfiguration()).ifPresent(error -> {
+            throw Arguments.reject(error);
+        });
         if (create.getQuotaBytes() < 0) {
             throw Arguments.reject("quota_bytes=" + create.getQuotaBytes() + " must not be negative");
         }
@@ -384,6 +389,8 @@ public final class RequestHandler {
         CreateNamespaceRequest create = request.getCreateNamespace();
         if (create.getNodesCount() > 0) {
             Arguments.checkMembers(context, create.getNodesList());
+            Constraints.checkMembers(
+                    context, Constraints.toConstraints(create.getConfiguration()), create.getNodesList());
         }
         // A group that is being restored has no descriptor until the catalog commits it.
         return create.getRestore()

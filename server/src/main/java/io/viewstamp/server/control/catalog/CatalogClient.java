@@ -127,7 +127,7 @@ public final class CatalogClient {
     private final class ForwardedRequest {
         private final AdminRequest request;
         private final long deadlineNanos;
-        private final long refusalDeadlineNanos = context.scheduler().computeDeadline(REFUSAL_TIMEOUT_MILLIS);
+        private long refusalDeadlineNanos = context.scheduler().computeDeadline(REFUSAL_TIMEOUT_MILLIS);
         private boolean outcomeUnknown;
 
         ForwardedRequest(AdminRequest request, long deadlineNanos) {
@@ -168,14 +168,16 @@ public final class CatalogClient {
             CompletableFuture<Reply> reply = findPrimary(
                             context.scheduler().limitDeadline(deadlineNanos, CONTACT_TIMEOUT_MILLIS))
                     .thenCompose(this::sendRequest);
-            return Futures.recover(
-                    reply,
-                    failure -> failure.getCode() == FailureCode.UNAVAILABLE
-                                    && context.scheduler().isExpired(refusalDeadlineNanos)
-                            ? completedFuture(Reply.newBuilder()
-                                    .setFailure(failure.getFailure())
-                                    .build())
-                            : CompletableFuture.failedFuture(failure));
+            return Futures.recover(reply, failure -> {
+                if (failure.getCode() != FailureCode.UNAVAILABLE) {
+                    // A deletion can run for minutes, and a new primary of the catalog refuses it until it is ready.
+                    refusalDeadlineNanos = context.scheduler().computeDeadline(REFUSAL_TIMEOUT_MILLIS);
+                } else if (context.scheduler().isExpired(refusalDeadlineNanos)) {
+                    return completedFuture(
+                            Reply.newBuilder().setFailure(failure.getFailure()).build());
+                }
+                return CompletableFuture.failedFuture(failure);
+            });
         }
 
         /** A read comes before each attempt, so that a catalog without a quorum causes a definite failure. */

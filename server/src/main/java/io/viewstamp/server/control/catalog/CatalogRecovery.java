@@ -3,6 +3,7 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
@@ -88,12 +89,15 @@ public final class CatalogRecovery {
                 .thenCompose(survey -> {
                     ForcedRecovery.checkNoPrimary(catalog, survey);
                     OutdatedNodes.requireNoUnsupportedNode(context, "a forced recovery");
-                    int replicaCount = Math.max(starter.getDefaultReplicaCount(), starter.getReplacementSize(catalog));
+                    int replicaCount = Math.max(
+                            starter.getDefaultReplicaCount(),
+                            starter.getReplacementSize(catalog, PlacementConstraints.NONE));
                     return proposer.runBallot(
                             generation,
                             context.directory().getClusterId(),
                             survey.requireMajority(context.getNodeNames(), "forced recovery of the catalog"),
-                            () -> starter.chooseMembers(GroupDescriptor.CATALOG_NAMESPACE, replicaCount, 0));
+                            () -> starter.chooseMembers(
+                                    GroupDescriptor.CATALOG_NAMESPACE, replicaCount, 0, PlacementConstraints.NONE));
                 })
                 .thenApply(_ -> context.requireCatalog());
     }

@@ -1,17 +1,21 @@
 package io.viewstamp.server.control.catalog;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.protocol.SurvivingLog;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -41,7 +45,7 @@ final class ForcedRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
 
     /** Longer than a view change, so that a group is not replaced in the middle of a failover. */
-    static final long SERVING_CHECK_MILLIS = 3_000;
+    static final long SERVING_CHECK_MILLIS = Configurations.MAX_READ_LEASE_MILLIS + 1_000;
 
     private static final long PAGE_TIMEOUT_MILLIS = 20_000;
 
@@ -89,15 +93,18 @@ final class ForcedRecovery {
         this.inventory = inventory;
     }
 
-    /** Fails if the group answers a quorum-confirmed read soon. */
+    /** Fails if the group answers a read soon. Otherwise completes only after any earlier read lease has ended. */
     static CompletableFuture<Empty> checkNotServing(ControlContext context, GroupDescriptor group) {
         long deadlineNanos = context.scheduler().computeDeadline(SERVING_CHECK_MILLIS);
         return Futures.ignoreFailure(new GroupClient(context, group).confirmPrimary(deadlineNanos))
-                .thenApply(primary -> {
+                .thenCompose(primary -> {
                     if (primary.isPresent()) {
                         throw createServingFailure(group, primary.get());
                     }
-                    return Empty.getDefaultInstance();
+                    long remainingMillis = context.scheduler().getRemainingMillis(deadlineNanos);
+                    return remainingMillis == 0
+                            ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+                            : context.scheduler().sleep(remainingMillis);
                 });
     }
 
@@ -151,16 +158,22 @@ final class ForcedRecovery {
                     long quotaBytes = info.getQuotaBytes() > 0
                             ? info.getQuotaBytes()
                             : entry.record().getActive().getActivation().getQuotaBytes();
+                    NamespaceConfiguration configuration = info.getQuotaBytes() > 0
+                            ? info.getConfiguration()
+                            : entry.record().getActive().getActivation().getConfiguration();
+                    PlacementConstraints constraints = Constraints.toConstraints(configuration);
                     Waits waits = SuccessorWaits.computeAfterLoss(entry, info).applyStatement(request);
                     return lifecycle
                             .startPendingGroup(
                                     entry,
                                     starter.chooseMembers(
                                             entry.namespace(),
-                                            starter.getReplacementSize(oldGroup),
-                                            survivor.map(Survivor::copyBytes).orElse(0L)),
+                                            starter.getReplacementSize(oldGroup, constraints),
+                                            survivor.map(Survivor::copyBytes).orElse(0L),
+                                            constraints),
                                     requestToken,
-                                    quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
+                                    quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes,
+                                    configuration)
                             .thenCompose(started -> lifecycle.abortOnFailure(
                                     started, copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started)))
                             .thenCompose(filled -> {

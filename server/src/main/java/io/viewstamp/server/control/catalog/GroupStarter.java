@@ -5,12 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.LocalGroups;
 import io.viewstamp.server.control.cluster.Capacities;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.GroupIds;
 import io.viewstamp.server.control.rpc.ControlException;
@@ -47,26 +49,33 @@ public final class GroupStarter {
     }
 
     /** Returns the size of the group that replaces {@code group}. A group of 5 shrinks to 3 if fewer than 5 nodes are left. */
-    int getReplacementSize(GroupDescriptor group) {
+    int getReplacementSize(GroupDescriptor group, PlacementConstraints constraints) {
         int size = group.members().size();
-        return Capacities.listCandidates(context, List.of()).size() < size ? Math.min(size, 3) : size;
+        return Capacities.listCandidates(context, List.of()).stream()
+                                .filter(constraints::permitsMember)
+                                .count()
+                        < size
+                ? Math.min(size, 3)
+                : size;
     }
 
     /** Like {@link #chooseMembers}, but fails with QUOTA_EXCEEDED if the replicas clearly do not fit. */
-    CompletableFuture<List<String>> chooseMembersWithCapacity(String namespace, int replicaCount, long replicaBytes) {
-        if (replicaBytes <= computeAttainableBytes(replicaCount)) {
-            return completedFuture(chooseMembers(namespace, replicaCount, replicaBytes));
+    CompletableFuture<List<String>> chooseMembersWithCapacity(
+            String namespace, int replicaCount, long replicaBytes, PlacementConstraints constraints) {
+        if (replicaBytes <= computeAttainableBytes(replicaCount, constraints)) {
+            return completedFuture(chooseMembers(namespace, replicaCount, replicaBytes, constraints));
         }
         return context.scheduler().sleep(CAPACITY_DELAY_MILLIS).thenApply(_ -> {
             // Both the size of a future replica and the gossiped room may be off by an eighth.
             Capacities.requireCandidates(context, List.of(), replicaCount, replicaBytes - replicaBytes / 4);
-            return chooseMembers(namespace, replicaCount, replicaBytes);
+            return chooseMembers(namespace, replicaCount, replicaBytes, constraints);
         });
     }
 
     /** Returns the size of the largest replica for which {@code replicaCount} nodes have room. */
-    private long computeAttainableBytes(int replicaCount) {
+    private long computeAttainableBytes(int replicaCount, PlacementConstraints constraints) {
         return Capacities.listCandidates(context, List.of()).stream()
+                .filter(constraints::permitsMember)
                 .map(node -> Math.max(0, node.freeBytes() - 1))
                 .sorted(Comparator.reverseOrder())
                 .skip(replicaCount - 1L)
@@ -78,11 +87,16 @@ public final class GroupStarter {
      * Places a group on nodes with room for {@code replicaBytes}, or else on those with the most room. The failure is
      * retryable if the cluster has enough nodes, but some are down.
      */
-    List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
+    List<String> chooseMembers(
+            String namespace, int replicaCount, long replicaBytes, PlacementConstraints constraints) {
         List<String> members = context.directory()
                 .chooseMembers(
-                        namespace, replicaCount, Math.clamp(replicaBytes, 0, computeAttainableBytes(replicaCount)));
+                        namespace,
+                        replicaCount,
+                        Math.clamp(replicaBytes, 0, computeAttainableBytes(replicaCount, constraints)),
+                        constraints);
         if (members.size() < replicaCount) {
+            Constraints.requireLabelledNodes(context, constraints, replicaCount);
             Capacities.requireCandidates(context, List.of(), replicaCount, 0);
             throw explainNodeShortage(replicaCount);
         }

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -15,9 +16,11 @@ import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockWaits;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -104,14 +107,19 @@ final class NamespaceLifecycle {
         if (request.getRestore()) {
             OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
         }
+        NamespaceConfiguration configuration = request.getConfiguration();
+        if (!Configurations.isEmpty(configuration)) {
+            OutdatedNodes.requireConfigurationSupport(context);
+        }
         CompletableFuture<List<String>> chosen = request.getNodesCount() > 0
                 ? completedFuture(request.getNodesList())
                 : starter.chooseMembersWithCapacity(
                         entry.namespace(),
                         request.getReplicaCount() == 0 ? starter.getDefaultReplicaCount() : request.getReplicaCount(),
-                        request.getRestoredBytes() + KEY_OVERHEAD_BYTES * request.getRestoredKeyCount());
+                        request.getRestoredBytes() + KEY_OVERHEAD_BYTES * request.getRestoredKeyCount(),
+                        Constraints.toConstraints(configuration));
         long quotaBytes = request.getQuotaBytes() == 0 ? Limits.DEFAULT_QUOTA_BYTES : request.getQuotaBytes();
-        return chosen.thenCompose(members -> startPendingGroup(entry, members, requestToken, quotaBytes))
+        return chosen.thenCompose(members -> startPendingGroup(entry, members, requestToken, quotaBytes, configuration))
                 .thenCompose(started -> {
                     if (request.getRestore()) {
                         NamespaceRecord.Builder update = started.record().toBuilder();
@@ -123,7 +131,9 @@ final class NamespaceLifecycle {
                     long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
                     Waits waits = successorWaits.computeInherited(started);
                     CompletableFuture<Empty> prepared =
-                            waits.equals(Waits.NONE) ? Futures.completeEmpty() : awaitLockWaitSupport(started);
+                            waits.equals(Waits.NONE) && Configurations.isEmpty(configuration)
+                                    ? Futures.completeEmpty()
+                                    : awaitLockWaitSupport(started);
                     // A rebuilt catalog lacks the sealed revisions.
                     return abortOnFailure(started, prepared)
                             .thenCompose(_ -> commitActive(
@@ -154,7 +164,9 @@ final class NamespaceLifecycle {
                         request.getSource().getLongestTtlMillis(),
                         LockWaits.getInheritedTtlMillis(inherited.lockWait())));
         return awaitLockWaitSupport(entry)
-                .thenCompose(_ -> successorWaits.claimExemption(entry, request.getSource()))
+                .thenCompose(_ -> request.getIsFromEtcd()
+                        ? completedFuture(Waits.afterEtcd(request.getSource().getLongestTtlMillis()))
+                        : successorWaits.claimExemption(entry, request.getSource()))
                 .thenCompose(sourceWaits -> commitActive(
                         entry,
                         computeStartRevision(entry, request.getBackupRevision()),
@@ -207,7 +219,12 @@ final class NamespaceLifecycle {
     }
 
     /** Records a new pending group, which aborts any earlier one, and starts all its members. */
-    CompletableFuture<Entry> startPendingGroup(Entry entry, List<String> members, long requestToken, long quotaBytes) {
+    CompletableFuture<Entry> startPendingGroup(
+            Entry entry,
+            List<String> members,
+            long requestToken,
+            long quotaBytes,
+            NamespaceConfiguration configuration) {
         return starter.probeMembers(members)
                 .thenCompose(processes -> store.allocateGroupId(entry)
                         .thenCompose(groupId -> store.update(
@@ -217,7 +234,8 @@ final class NamespaceLifecycle {
                                                 .setGroupId(groupId)
                                                 .addAllMembers(members)
                                                 .setRequestToken(requestToken)
-                                                .setQuotaBytes(quotaBytes))))
+                                                .setQuotaBytes(quotaBytes)
+                                                .setConfiguration(configuration))))
                         .thenCompose(recorded -> abortOnFailure(
                                 recorded,
                                 starter.startMembers(
@@ -261,8 +279,8 @@ final class NamespaceLifecycle {
     }
 
     /**
-     * Commits ACTIVE for the pending group, which deletes the group that it replaces, and activates it. Unless {@code waits}
-     * is {@link Waits#NONE}, {@link #awaitLockWaitSupport} must have completed.
+     * Commits ACTIVE for the pending group, which deletes the group that it replaces, and activates it. If the group has
+     * {@code waits} or a configuration, {@link #awaitLockWaitSupport} must have completed.
      */
     CompletableFuture<Entry> commitActive(Entry entry, long startRevision, Waits waits) {
         PendingGroup pending = entry.record().getPending();
@@ -273,6 +291,9 @@ final class NamespaceLifecycle {
                 .setActivation(createActivation(entry.namespace(), pending.getGroupId(), waits)
                         .setStartRevision(startRevision)
                         .setQuotaBytes(pending.getQuotaBytes()));
+        if (!Configurations.isEmpty(pending.getConfiguration())) {
+            active.getActivationBuilder().setConfiguration(pending.getConfiguration());
+        }
         NamespaceRecord.Builder update =
                 entry.record().hasActive() ? RequestHistory.addReplacement(entry.record()) : entry.record().toBuilder();
         update.clearPending()

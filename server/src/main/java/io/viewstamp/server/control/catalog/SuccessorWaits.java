@@ -39,6 +39,11 @@ final class SuccessorWaits {
             return new Waits(Limits.MAX_CANDIDATE_TTL_MILLIS, LockWaits.createUnstated(knownTtlMillis));
         }
 
+        /** @param heldTtlMillis the longest TTL of the leases that stay in etcd, or 0 if there are none */
+        static Waits afterEtcd(long heldTtlMillis) {
+            return heldTtlMillis == 0 ? NONE : new Waits(0, LockWaits.createUnstated(heldTtlMillis));
+        }
+
         Waits combineWith(Waits other) {
             return new Waits(
                     Math.max(grantDelayMillis, other.grantDelayMillis),

@@ -54,7 +54,7 @@ final class SurvivingLogs {
     }
 
     /**
-     * Returns the info of {@code replica} with the revision, quota and longest TTL of its whole log. Its commit number can
+     * Returns the info of {@code replica} with the revision, settings and longest TTL of its whole log. Its commit number can
      * lag acknowledged entries, above all after a restart.
      */
     static CompletableFuture<NamespaceInfo> describeLog(ControlContext context, String node, ReplicaState replica) {
@@ -71,6 +71,7 @@ final class SurvivingLogs {
                     return committed.toBuilder()
                             .setRevision(Math.max(committed.getRevision(), latest.getRevision()))
                             .setQuotaBytes(latest.getQuotaBytes())
+                            .setConfiguration(latest.getConfiguration())
                             .setLongestTtlMillis(
                                     Math.max(committed.getLongestTtlMillis(), latest.getLongestTtlMillis()))
                             .build();

@@ -57,6 +57,14 @@ public final class OutdatedNodes {
         requireMinLevel(context, operation, minLevel, FailureCode.FAILED_PRECONDITION);
     }
 
+    public static void requireConfigurationSupport(ControlContext context) {
+        requireMinLevel(
+                context,
+                "a namespace with a configuration",
+                FeatureLevel.CONFIGURATIONS,
+                FailureCode.FAILED_PRECONDITION);
+    }
+
     private static void requireMinLevel(
             ControlContext context, String operation, int minLevel, FailureCode failureCode) {
         List<String> nodes = selectOutdatedNodes(context.directory().getMembers(), minLevel).stream()

@@ -3,11 +3,13 @@ package io.viewstamp.server.control.status;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.control.cluster.Capacities;
+import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
@@ -61,7 +63,12 @@ public final class GroupHealth {
         if (status.getPrimary().isEmpty()) {
             explainOutage(status);
         } else {
-            explainBlockedRepair(status);
+            PlacementConstraints constraints =
+                    Constraints.toConstraints(Objects.requireNonNull(replicas.get(status.getPrimary()))
+                            .getInfo()
+                            .getConfiguration());
+            explainBlockedRepair(status, constraints);
+            status.addAllNotices(Constraints.explainViolations(context, constraints, members, status.getPrimary()));
         }
         explainMissingCapacity(status);
         return status.build();
@@ -149,7 +156,7 @@ public final class GroupHealth {
                 .setView(replica.getView());
     }
 
-    private void explainBlockedRepair(NamespaceStatus.Builder status) {
+    private void explainBlockedRepair(NamespaceStatus.Builder status, PlacementConstraints constraints) {
         boolean needsReplacement = members.stream()
                 .map(context.directory()::findMember)
                 .anyMatch(node ->
@@ -160,7 +167,12 @@ public final class GroupHealth {
         }
         long replicaBytes =
                 Objects.requireNonNull(replicas.get(status.getPrimary())).getCopyBytes();
-        List<Member> candidates = Capacities.listCandidates(context, members);
+        List<Member> candidates = Capacities.listCandidates(context, members).stream()
+                .filter(constraints::permitsMember)
+                .toList();
+        if (candidates.isEmpty() && !constraints.requiredLabels().isEmpty()) {
+            status.setRepairBlockedBy("no other live node has the labels " + constraints.requiredLabels());
+        }
         List<Member> fullNodes = Capacities.selectFullNodes(candidates, replicaBytes);
         List<Member> outdatedNodes = OutdatedNodes.selectOutdatedNodes(candidates, status.getFeatureLevel());
         if (!candidates.isEmpty()

@@ -205,6 +205,7 @@ public final class StatusReporter {
                 .setName(member.name())
                 .setAddress(member.address())
                 .setZone(member.zone())
+                .addAllLabels(member.labels())
                 .setFeatureLevel(member.featureLevel())
                 .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))

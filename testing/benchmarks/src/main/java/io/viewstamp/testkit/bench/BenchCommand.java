@@ -184,9 +184,9 @@ public final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "system=" + system + " does not support " + (stages ? "--stages" : "--faults"));
         }
-        if (faultOptions.listFaults().contains(Fault.DEPLOY)
+        if ((faultOptions.listFaults().contains(Fault.DEPLOY) || rateOptions.deployStep != null)
                 && (workload.shardCount() * workload.shardSetFraction() == 0 || workload.sharedClients())) {
-            throw new IllegalArgumentException("--faults=deploy needs shard sets, and shared_clients=false");
+            throw new IllegalArgumentException("a deploy needs shard sets, and shared_clients=false");
         }
         if ((workload.tls() && !endpoints.isEmpty()) != (credentialDirectory != null)) {
             throw new IllegalArgumentException(
@@ -202,7 +202,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int runOnOwnCluster(Workload workload) throws IOException, InterruptedException {
-        boolean partitioned = faultOptions.listFaults().contains(Fault.PARTITION);
+        boolean partitioned = faultOptions.listFaults().stream().anyMatch(Fault::needsPacketFilter);
         if (partitioned && needsPrivateNetwork(spec)) {
             return PacketFilter.relaunchInPrivateNetwork();
         }
@@ -227,7 +227,7 @@ public final class BenchCommand implements Callable<Integer> {
             PacketFilter.checkAvailable();
         } catch (IllegalStateException e) {
             throw new ParameterException(
-                    command.commandLine(), "the fault 'partition' needs root, ip and nft, but " + e.getMessage(), e);
+                    command.commandLine(), "a fault of the network needs root, ip and nft, but " + e.getMessage(), e);
         }
         return !PacketFilter.hasPrivateNetwork();
     }

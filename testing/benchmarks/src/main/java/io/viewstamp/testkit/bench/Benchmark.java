@@ -7,6 +7,7 @@ import io.viewstamp.testkit.load.GrantIntervals;
 import io.viewstamp.testkit.load.LatencyDistribution;
 import io.viewstamp.testkit.load.LatencyLog;
 import io.viewstamp.testkit.load.LoadRun;
+import io.viewstamp.testkit.load.ShardMovement;
 import io.viewstamp.testkit.load.WindowStatistics;
 import io.viewstamp.testkit.router.RouterDelays;
 import io.viewstamp.testkit.router.RouterPool;
@@ -33,6 +34,8 @@ final class Benchmark {
     private static final Logger LOG = LoggerFactory.getLogger(Benchmark.class);
     private static final double CAPACITY_P99_LIMIT_MILLIS = 10;
     private static final Duration STEP_WARM_UP = Duration.ofSeconds(1);
+
+    private static final int NO_STEP = 0;
 
     private record Measurement(WindowStatistics window, CpuTimes.Usage cpuUsage) {}
 
@@ -78,7 +81,11 @@ final class Benchmark {
         Instant windowStart = Objects.requireNonNullElse(options.startTime, now);
         long startNanos = System.nanoTime() + Duration.between(now, windowStart).toNanos();
         long endNanos = startNanos + getDurationNanos();
-        CpuTimes.Usage cpuUsage = offerRates(startNanos, options.rateFactors);
+        CpuTimes.Usage cpuUsage =
+                offerRates(startNanos, options.rateFactors, Objects.requireNonNullElse(options.deployStep, NO_STEP));
+        if (options.deployStep != null) {
+            outcome.runStep(run::waitUntilDeployed);
+        }
         GroupChanges groupChanges = GroupChanges.countBetween(before, getGroupPositions());
         List<FaultSequence.Episode> episodes = new ArrayList<>();
         outcome.runStep(() -> runFaults(faultOptions, episodes));
@@ -117,7 +124,29 @@ final class Benchmark {
                     stageReporter.reportStages(
                             new StageAttribution.Selection(startNanos, endNanos, placements, false), report));
         }
+        if (options.rateFactors.size() > 1) {
+            reportSteps(startNanos, options.rateFactors.size(), routerDelays);
+        }
         reportFaults(episodes, window.getReadsAndWrites().getPercentileMillis(99), stageReporter, routerDelays);
+    }
+
+    /** The steps locate the effects of faults that an operator injects into a cluster on other machines. */
+    private void reportSteps(long startNanos, int stepCount, @Nullable RouterDelays routerDelays) {
+        ShardMovement movement =
+                ShardMovement.measure(run.openHistory(), startNanos, startNanos + getDurationNanos(), startNanos);
+        for (int step = 0; step < stepCount; step++) {
+            long fromNanos = startNanos + getDurationNanos() * step / stepCount;
+            long untilNanos = startNanos + getDurationNanos() * (step + 1) / stepCount;
+            WindowStatistics window = run.measureWindow(fromNanos, untilNanos, _ -> true);
+            Report figures = new Report()
+                    .addWindow(window)
+                    .addField("lost_grant_count", window.getLostGrantCount())
+                    .addLatencies("unowned", movement.getUnownedTimesBetween(fromNanos, untilNanos));
+            if (routerDelays != null) {
+                figures.addLatencies("router_delay", routerDelays.getDelaysBetween(fromNanos, untilNanos));
+            }
+            report.addReport("step_" + (step + 1), figures);
+        }
     }
 
     /** Adds each completed fault to {@code episodes}, so that those before a collapse are reported. */
@@ -224,19 +253,23 @@ final class Benchmark {
 
     private Measurement measureAndStop() throws InterruptedException {
         long startNanos = System.nanoTime();
-        CpuTimes.Usage cpuUsage = offerRates(startNanos, List.of(1.0));
+        CpuTimes.Usage cpuUsage = offerRates(startNanos, List.of(1.0), NO_STEP);
         run.stopLoad();
         return new Measurement(run.measureWindow(startNanos, startNanos + getDurationNanos(), _ -> true), cpuUsage);
     }
 
     /** Divides the measured time into one step for each of {@code rateFactors}. The load already runs at factor 1. */
-    private CpuTimes.Usage offerRates(long startNanos, List<Double> rateFactors) throws InterruptedException {
+    private CpuTimes.Usage offerRates(long startNanos, List<Double> rateFactors, int deployStep)
+            throws InterruptedException {
         CpuTimes cpuStart = readCpuTimes();
         double currentFactor = 1;
         for (int step = 0; step < rateFactors.size(); step++) {
             if (rateFactors.get(step) != currentFactor) {
                 currentFactor = rateFactors.get(step);
                 run.changeRate(currentFactor);
+            }
+            if (step + 1 == deployStep) {
+                run.startDeploy();
             }
             Thread.sleep(Duration.ofNanos(
                     startNanos + getDurationNanos() * (step + 1) / rateFactors.size() - System.nanoTime()));

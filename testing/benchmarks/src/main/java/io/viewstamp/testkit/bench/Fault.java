@@ -21,7 +21,13 @@ enum Fault {
     /** The node runs for only a small part of each period, which is too short for it to be taken for dead. */
     SICK_NODE,
     /** The workers offer a multiple of the workload's rate. */
-    OVERLOAD;
+    OVERLOAD,
+    /** The node loses {@link #LOSS_PERCENT} of its packets, those of clients too. */
+    LOSSY_LINK,
+    /** The node's messages do not reach the other nodes, while theirs and those of its clients pass. */
+    ONE_WAY_LINK;
+
+    private static final int LOSS_PERCENT = 10;
 
     /** Throws {@link IllegalArgumentException} for an unknown name. */
     static List<Fault> parseNames(List<String> names) {
@@ -51,12 +57,24 @@ enum Fault {
                 yield server::resume;
             }
             case PARTITION -> {
-                PacketFilter.isolateServer(server);
+                PacketFilter.dropPackets(server, 100);
+                yield PacketFilter::removeRules;
+            }
+            case LOSSY_LINK -> {
+                PacketFilter.dropPackets(server, LOSS_PERCENT);
+                yield PacketFilter::removeRules;
+            }
+            case ONE_WAY_LINK -> {
+                PacketFilter.cutOutgoingLinks(server);
                 yield PacketFilter::removeRules;
             }
             case SICK_NODE -> ProcessFaultInjector.startStarving(server);
             default -> throw new IllegalStateException("fault=" + this + " is not the fault of one server");
         };
+    }
+
+    boolean needsPacketFilter() {
+        return this == PARTITION || this == LOSSY_LINK || this == ONE_WAY_LINK;
     }
 
     String getOptionName() {

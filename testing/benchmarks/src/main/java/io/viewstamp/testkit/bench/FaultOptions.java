@@ -14,7 +14,7 @@ final class FaultOptions {
             split = ",",
             description =
                     "Follows the measured time with these, in order: kill, pause, partition, rolling-restart, restart-all,"
-                            + " deploy, sick-node, overload. 'all' is the first five.")
+                            + " deploy, sick-node, overload, lossy-link, one-way-link. 'all' is the first five.")
     private List<String> names = List.of();
 
     @Option(

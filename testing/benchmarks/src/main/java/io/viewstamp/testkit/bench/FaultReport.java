@@ -38,7 +38,7 @@ final class FaultReport {
     void addTo(Report report, String name, @Nullable StageReporter stageReporter, @Nullable RouterDelays routerDelays) {
         switch (episode.fault()) {
             case KILL, PAUSE, PARTITION -> addFailover(stageReporter);
-            case SICK_NODE -> {
+            case SICK_NODE, LOSSY_LINK, ONE_WAY_LINK -> {
                 addFailover(stageReporter);
                 addFigure(
                         "time_to_recover_s",

@@ -65,7 +65,7 @@ final class FaultSequence {
         ServerProcess target = placements.values().iterator().next().primary();
         LOG.info("{}; {} leads the busiest namespace", fault.getOptionName(), target.getName());
         Times times = switch (fault) {
-            case KILL, PAUSE, PARTITION, SICK_NODE -> failTemporarily(fault, target);
+            case KILL, PAUSE, PARTITION, SICK_NODE, LOSSY_LINK, ONE_WAY_LINK -> failTemporarily(fault, target);
             case ROLLING_RESTART -> restartOneByOne();
             case RESTART_ALL -> restartAll();
             case OVERLOAD -> overloadCluster();

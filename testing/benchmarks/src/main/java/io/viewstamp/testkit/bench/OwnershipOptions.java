@@ -4,7 +4,9 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.worker.OwnershipWorkload;
 import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -148,7 +150,16 @@ final class OwnershipOptions {
     }
 
     Duration getQuietTime() {
-        return choose(quietTime, Duration.ofSeconds(25), Duration.ofSeconds(1));
+        return Objects.requireNonNullElseGet(quietTime, this::getDefaultQuietTime);
+    }
+
+    /** The start always outlasts the wait of balancing, or its last moves would count for the next phase. */
+    Duration getStartQuietTime() {
+        return Collections.max(List.of(getQuietTime(), getDefaultQuietTime()));
+    }
+
+    private Duration getDefaultQuietTime() {
+        return choose(null, Duration.ofSeconds(25), Duration.ofSeconds(1));
     }
 
     private int getShardCount() {

@@ -70,7 +70,7 @@ final class PhaseSequence {
     }
 
     void runPhases() throws InterruptedException {
-        measure("start", () -> fleet.startWorkers(options.getWorkerCount()));
+        measure("start", options.getStartQuietTime(), () -> fleet.startWorkers(options.getWorkerCount()));
         for (Phase phase : options.listPhases()) {
             if (fleet.getLiveCount() != options.getWorkerCount()) {
                 LOG.info("returning to {} workers", options.getWorkerCount());
@@ -80,13 +80,13 @@ final class PhaseSequence {
             ServerProcess primary = cluster.waitUntilHealthy()
                     .apply(OwnershipWorkload.NAMESPACE)
                     .primary();
-            measure(phase.getName(), () -> runEvent(phase, primary));
+            measure(phase.getName(), options.getQuietTime(), () -> runEvent(phase, primary));
         }
         fleet.resumeSilentWorkers();
         cluster.waitUntilHealthy();
     }
 
-    private void measure(String name, Action event) throws InterruptedException {
+    private void measure(String name, Duration quietTime, Action event) throws InterruptedException {
         LOG.info("phase {}", name);
         Map<String, DriverAdmin.GroupPosition> positionsBefore = admin.getGroupPositions();
         CpuTimes cpuBefore = cpuReader.get();
@@ -98,7 +98,7 @@ final class PhaseSequence {
         } finally {
             nodeReturn.join();
         }
-        boolean settled = fleet.waitUntilSettled(options.getQuietTime(), options.settleTimeout);
+        boolean settled = fleet.waitUntilSettled(quietTime, options.settleTimeout);
         long endNanos = System.nanoTime();
         CpuTimes.Usage cpuUsage = cpuReader.get().getUsageSince(cpuBefore);
         episodes.add(new Episode(

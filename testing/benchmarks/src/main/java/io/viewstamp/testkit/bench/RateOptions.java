@@ -26,6 +26,13 @@ final class RateOptions {
     List<Double> rateFactors = List.of(1.0);
 
     @Option(
+            names = "--deploy-at-step",
+            paramLabel = "N",
+            description = "Starts a deploy of all workers with step N of --rate-factors, from 1.")
+    @Nullable
+    Integer deployStep;
+
+    @Option(
             names = "--latency-log",
             paramLabel = "FILE",
             description =
@@ -45,6 +52,10 @@ final class RateOptions {
                 && (startTime != null || latencyLog != null || !rateFactors.equals(List.of(1.0)))) {
             throw new IllegalArgumentException(
                     "--start-at, --rate-factors and --latency-log need --rate with workload=" + workload.name());
+        }
+        if (deployStep != null && (deployStep < 1 || deployStep > rateFactors.size() || workload.capacitySearch())) {
+            throw new IllegalArgumentException("--deploy-at-step=" + deployStep + " must be a step of --rate-factors="
+                    + rateFactors + " at a fixed rate");
         }
         if (latencyInterval.toMillis() < 50) {
             throw new IllegalArgumentException(

@@ -29,6 +29,7 @@ public final class CallsCommand implements Callable<Integer> {
         SESSIONS(SessionSuite::runSuite),
         ELECTIONS(ElectionSuite::runSuite),
         SHARDS(ShardSuite::runSuite),
+        TENANTS(TenantSuite::runSuite),
         NAMESPACES(NamespaceSuite::runSuite),
         RESTART(RestartSuite::runSuite),
         CLI(CliSuite::runSuite);

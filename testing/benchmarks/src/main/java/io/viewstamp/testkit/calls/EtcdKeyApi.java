@@ -60,6 +60,15 @@ record EtcdKeyApi(EtcdClient etcd) implements KeyApi {
     }
 
     @Override
+    public void putKeys(int keyCount, ByteString value) {
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        for (int index = 0; index < keyCount; index++) {
+            txn.addSuccessBuilder().getPutBuilder().setKey(formatKey(index)).setValue(value);
+        }
+        etcd.call(EtcdMethods.TXN, txn.build());
+    }
+
+    @Override
     public long deleteRange(KeyRange range) {
         return etcd.call(
                         EtcdMethods.DELETE_RANGE,

@@ -12,6 +12,7 @@ import io.viewstamp.client.Operation;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -58,6 +59,13 @@ record JavaKeyApi(Namespace namespace) implements KeyApi {
             puts[index] = Operation.put(formatKey(index), value);
         }
         return namespace.commit(Transaction.when(conditions).then(puts)).succeeded();
+    }
+
+    @Override
+    public void putKeys(int keyCount, ByteString value) {
+        Operation[] puts = new Operation[keyCount];
+        Arrays.setAll(puts, index -> Operation.put(formatKey(index), value));
+        namespace.commit(Transaction.of(puts));
     }
 
     @Override

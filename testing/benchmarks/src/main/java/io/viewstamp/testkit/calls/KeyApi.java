@@ -23,5 +23,8 @@ interface KeyApi {
     /** Stores {@code value} in the first {@code keyCount} keys if all have {@code version}. */
     boolean putIfVersion(int keyCount, long version, ByteString value);
 
+    /** Stores {@code value} in the first {@code keyCount} keys, in one transaction. */
+    void putKeys(int keyCount, ByteString value);
+
     long deleteRange(KeyRange range);
 }

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -111,6 +112,11 @@ final class SuiteRun implements AutoCloseable {
 
     /** Prints the distribution of the durations, in nanoseconds, that {@code sampler} returns. */
     void timeSamples(String name, String api, int size, Supplier<long[]> sampler) {
+        timeSamples(name, api, () -> size, sampler);
+    }
+
+    /** Reads {@code size} after the samples. */
+    void timeSamples(String name, String api, IntSupplier size, Supplier<long[]> sampler) {
         probe.takeMaxLatencyNanos();
         long[] samplesNanos = sampler.get();
         long stallNanos = probe.takeMaxLatencyNanos();
@@ -120,7 +126,7 @@ final class SuiteRun implements AutoCloseable {
                 ROW_FORMAT,
                 name,
                 api,
-                size,
+                size.getAsInt(),
                 count,
                 formatMillis(samplesNanos[count / 2]),
                 formatMillis(samplesNanos[(int) (count * 0.99)]),

@@ -16,11 +16,11 @@ import java.util.stream.Stream;
  * Starts clusters of etcd processes (Debian package etcd-server) on loopback. Member i of every cluster runs on the
  * cores of node i, and its endpoint is CLUSTER_INDEX@HOST:PORT.
  */
-final class EtcdProcesses {
+public final class EtcdProcesses {
     private EtcdProcesses() {}
 
     /** Returns once every member serves linearizable reads. */
-    static PeerCluster start(Driver.Layout layout, int clusterCount) {
+    public static PeerCluster start(Driver.Layout layout, int clusterCount) {
         return PeerCluster.start(layout, EtcdProcesses::readRole, processes -> {
             for (int index = 0; index < clusterCount; index++) {
                 launchCluster(processes, layout.nodeCount(), index, layout.shortTimeouts());
@@ -29,7 +29,7 @@ final class EtcdProcesses {
     }
 
     /** Returns the HOST:PORT of {@code endpoint}. */
-    static String getAddress(String endpoint) {
+    public static String getAddress(String endpoint) {
         return endpoint.substring(endpoint.indexOf('@') + 1);
     }
 

@@ -39,6 +39,8 @@ public final class GeneratorProcess {
                 // As in server.options. One JVM runs a thousand workers, which would all wait for its recompilation.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
+                "-XX:-ProfileExceptionHandlers",
+                "-XX:-UseTypeSpeculation",
                 "-XX:InitialTenuringThreshold=2",
                 "-XX:MaxTenuringThreshold=2",
                 "-Xmn" + youngMegabytes + "m",

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -258,8 +259,17 @@ public final class LoadRun implements AutoCloseable {
         for (int i = 0; i < alive.size(); i++) {
             alive.get(i).sendLine(new GeneratorCommand(step, rateFactor, namespace, i, alive.size()));
         }
+        // A reply that stayed unread would be taken for that of the next step.
+        IllegalStateException firstFailure = null;
         for (GeneratorProcess generator : alive) {
-            generator.awaitReply(step);
+            try {
+                generator.awaitReply(step);
+            } catch (IllegalStateException e) {
+                firstFailure = Objects.requireNonNullElse(firstFailure, e);
+            }
+        }
+        if (firstFailure != null) {
+            throw firstFailure;
         }
     }
 

@@ -7,6 +7,7 @@ import io.viewstamp.testkit.history.Operation;
 import io.viewstamp.testkit.history.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -43,29 +44,51 @@ final class Watcher implements DriverNamespace.WatchListener {
     }
 
     /**
-     * Waits until the watch has reached the current revision, and records that revision. It is also recorded after a
-     * timeout, so that the checker reports the events that a stalled watch did not deliver.
+     * Waits until the watch has reached the current revision, and records that revision. The load has stopped, so it is
+     * also recorded after a timeout, and the checker reports the events that a stalled watch did not deliver.
      */
-    CompletableFuture<Void> finish() {
-        long deadlineNanos = System.nanoTime() + LoopContext.STEP_TIMEOUT_NANOS / 3;
-        return context.retry(() -> target.get(prefix))
-                .thenCompose(response -> awaitProgress(response.revision(), deadlineNanos));
+    CompletableFuture<Void> finishAfterLoad() {
+        return finish(LoopContext.STEP_TIMEOUT_NANOS / 3, (revision, lagDescription) -> {
+            LoggerFactory.getLogger(Watcher.class)
+                    .warn("{}, so the checker will report its later events as missing", lagDescription);
+            record(Call.watchProgress(watchId), Result.atRevision(revision));
+        });
+    }
+
+    /** As {@link #finishAfterLoad}, but a timeout fails the step. An overload can delay a watch that skips no event. */
+    CompletableFuture<Void> finishUnderLoad() {
+        return finish(LoopContext.STEP_TIMEOUT_NANOS, (_, lagDescription) -> {
+            throw new IllegalStateException(lagDescription);
+        });
     }
 
     void stopRestarting() {
         watch = null;
     }
 
-    private CompletableFuture<Void> awaitProgress(long revision, long deadlineNanos) {
+    private CompletableFuture<Void> finish(long timeoutNanos, BiConsumer<Long, String> onTimeout) {
+        return context.retry(() -> target.get(prefix))
+                .thenCompose(
+                        response -> awaitProgress(response.revision(), System.nanoTime() + timeoutNanos, onTimeout));
+    }
+
+    private CompletableFuture<Void> awaitProgress(
+            long revision, long deadlineNanos, BiConsumer<Long, String> onTimeout) {
         if (watch == null) {
             return CompletableFuture.completedFuture(null);
-        }
-        if (progressRevision >= revision || System.nanoTime() > deadlineNanos) {
+        } else if (progressRevision >= revision) {
             record(Call.watchProgress(watchId), Result.atRevision(revision));
-            return CompletableFuture.completedFuture(null);
+        } else if (System.nanoTime() > deadlineNanos) {
+            onTimeout.accept(
+                    revision,
+                    "the watch of " + clientName + " in " + namespace + " is only at revision=" + progressRevision
+                            + ", expected " + revision);
+        } else {
+            watch.requestProgress();
+            return context.delay(POLL_INTERVAL_NANOS)
+                    .thenCompose(_ -> awaitProgress(revision, deadlineNanos, onTimeout));
         }
-        watch.requestProgress();
-        return context.delay(POLL_INTERVAL_NANOS).thenCompose(_ -> awaitProgress(revision, deadlineNanos));
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

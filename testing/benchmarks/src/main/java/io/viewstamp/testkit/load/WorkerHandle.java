@@ -101,7 +101,9 @@ final class WorkerHandle {
 
     /** Completes when the successor has the shards, and this handle's client can close without failing a call. */
     CompletableFuture<Void> retire() {
-        return replaced.thenCompose(_ -> finishWatch()).thenCompose(_ -> {
+        CompletableFuture<Void> finished =
+                watcher == null ? replaced : replaced.thenCompose(_ -> watcher.finishUnderLoad());
+        return finished.thenCompose(_ -> {
             retired = true;
             context.ownerships.getGrants().stream()
                     .filter(ownership -> ownership.isHeldBy(this))
@@ -170,7 +172,7 @@ final class WorkerHandle {
     }
 
     CompletableFuture<Void> finishWatch() {
-        return watcher == null ? CompletableFuture.completedFuture(null) : watcher.finish();
+        return watcher == null ? CompletableFuture.completedFuture(null) : watcher.finishAfterLoad();
     }
 
     private CompletableFuture<Void> openSession() {
@@ -254,24 +256,30 @@ final class WorkerHandle {
     private void recordCompletion(
             CompletableFuture<Reply> future, Operation invocation, long recordOffset, Runnable onDone) {
         pendingCount++;
-        future.handle((response, error) -> {
-                    pendingCount--;
-                    Operation completed = complete(invocation, response, error);
-                    boolean retrying = shouldRetry(completed);
-                    Operation recorded = retrying ? completed.withScheduledNanos(LoopContext.UNSCHEDULED) : completed;
-                    if (recordOffset == NOT_RECORDED) {
-                        context.history.append(recorded);
-                    } else {
-                        context.history.replace(recordOffset, recorded);
-                    }
-                    if (retrying) {
-                        context.schedule(() -> sendAgain(invocation, onDone), ATTEMPT_DELAY_NANOS);
-                    } else {
-                        onDone.run();
-                    }
-                    return (Void) null;
-                })
-                .exceptionally(Futures::exitOnFailure);
+        var _ = future.handle((response, error) -> {
+            try {
+                onCompletion(complete(invocation, response, error), recordOffset, onDone);
+                return null;
+            } catch (RuntimeException | Error e) {
+                return Futures.exitOnFailure(e);
+            }
+        });
+    }
+
+    private void onCompletion(Operation completed, long recordOffset, Runnable onDone) {
+        pendingCount--;
+        boolean retrying = shouldRetry(completed);
+        Operation recorded = retrying ? completed.withScheduledNanos(LoopContext.UNSCHEDULED) : completed;
+        if (recordOffset == NOT_RECORDED) {
+            context.history.append(recorded);
+        } else {
+            context.history.replace(recordOffset, recorded);
+        }
+        if (retrying) {
+            context.schedule(() -> sendAgain(completed, onDone), ATTEMPT_DELAY_NANOS);
+        } else {
+            onDone.run();
+        }
     }
 
     private boolean shouldRetry(Operation attempt) {

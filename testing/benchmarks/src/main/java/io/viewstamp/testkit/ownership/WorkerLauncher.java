@@ -46,7 +46,7 @@ public record WorkerLauncher(
             List<String> arguments = SupervisedWorker.listJoinArguments(settings);
             command.addAll(
                     earlierBuild == null
-                            ? ChildProcesses.buildViewstampCommand("client", JVM_OPTIONS, arguments)
+                            ? ChildProcesses.buildViewstampCommand("supervisor", JVM_OPTIONS, arguments)
                             : earlierBuild.buildCommand(JVM_OPTIONS, arguments));
         }
         command.addAll(ChildProcesses.buildCommand(

@@ -48,6 +48,8 @@ public final class RouterPool implements AutoCloseable {
                 // As in a generator: all routers of the process would wait for one recompilation.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
+                "-XX:-ProfileExceptionHandlers",
+                "-XX:-UseTypeSpeculation",
                 "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
         for (int index = 0; index < processCount; index++) {
             List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));

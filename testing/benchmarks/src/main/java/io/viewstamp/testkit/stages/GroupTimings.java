@@ -15,9 +15,12 @@ final class GroupTimings {
     private final long detectionEndNanos;
     private final long viewChangeEndNanos;
 
-    /** {@code primaryFailed} tells whether the primary failed at {@code startNanos}. */
+    /**
+     * {@code primaryFailed} tells whether the first of {@code members} failed at {@code startNanos}. Its delays are then ignored,
+     * because a paused node logs the whole pause as a late loop when it resumes.
+     */
     GroupTimings(long groupId, List<ProcessTimings> members, long startNanos, boolean primaryFailed) {
-        this.members = members;
+        this.members = primaryFailed ? members.subList(1, members.size()) : members;
         NavigableSet<Long> viewChangeTimes = new TreeSet<>();
         for (ProcessTimings member : members) {
             member.servingTimes

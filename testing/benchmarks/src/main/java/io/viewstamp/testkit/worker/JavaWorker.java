@@ -32,7 +32,6 @@ public final class JavaWorker {
         WorkerSettings settings = JsonArguments.parseArgument(arguments[0], WorkerSettings.class);
         ViewstampClient client =
                 ViewstampClient.builder().endpoints(settings.endpoints()).build();
-        ShardApplication.loadHandoffCode(settings, new ViewstampDriverClient(client));
         ShardApplication application = new ShardApplication(settings, new ViewstampDriverClient(client));
         AtomicBoolean leaving = new AtomicBoolean();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -1,6 +1,5 @@
 package io.viewstamp.testkit.worker;
 
-import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.driver.DriverClient;
 import io.viewstamp.testkit.load.Futures;
 import io.viewstamp.testkit.load.GrantRecorder;
@@ -75,30 +74,6 @@ public final class ShardApplication implements AutoCloseable {
     /** Returns the load that the worker reports for {@code shard}; empty if it reports none. */
     public OptionalDouble getReportedLoad(int shard) {
         return workload.reportsLoads() ? OptionalDouble.of(loads[shard]) : OptionalDouble.empty();
-    }
-
-    /**
-     * Acquires and releases one shard in a scratch application, so that no measured handoff includes the class loading of
-     * the benchmark's own code. The token precedes every grant, so each write is fenced.
-     */
-    static void loadHandoffCode(WorkerSettings settings, DriverClient client) {
-        try (TemporaryDirectory directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
-                ShardApplication scratch = new ShardApplication(
-                        new WorkerSettings(
-                                settings.workload(),
-                                settings.endpoints(),
-                                directory.getPath().toString(),
-                                settings.name(),
-                                settings.zone(),
-                                settings.version(),
-                                settings.prepares()),
-                        client)) {
-            long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-            scratch.prepare(0).complete(null);
-            scratch.acquire(0, 1, () -> deadlineNanos);
-            scratch.store.writeCheckpoint(0, 1).join();
-            scratch.release(0, true).join();
-        }
     }
 
     public CheckpointStore getStore() {

@@ -27,7 +27,6 @@ public final class SupervisedWorker {
     private SupervisedWorker(WorkerSettings settings) {
         ViewstampClient client =
                 ViewstampClient.builder().endpoints(settings.endpoints()).build();
-        ShardApplication.loadHandoffCode(settings, new ViewstampDriverClient(client));
         application = new ShardApplication(settings, new ViewstampDriverClient(client));
         pauses = new PauseDetector(Duration.ofMillis(settings.workload().ttlMillis()));
     }

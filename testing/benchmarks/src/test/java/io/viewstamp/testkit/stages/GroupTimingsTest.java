@@ -18,6 +18,9 @@ class GroupTimingsTest {
     void followsThePrimaryThroughAFailover() throws IOException {
         ProcessTimings failed = readLog("""
                 DEBUG TimingLog - event=serving time_ns=5 group_id=7
+                DEBUG TimingLog - event=loop time_ns=5000 duration_ns=4900
+                """);
+        ProcessTimings backup = readLog("""
                 [900ns] Safepoint "G1CollectForAllocation", Time since last: 1 ns, Total: 50 ns, Threads: 1 runnable
                 """);
         ProcessTimings successor = readLog("""
@@ -29,7 +32,7 @@ class GroupTimingsTest {
                 DEBUG TimingLog - event=loop time_ns=520 duration_ns=10
                 DEBUG TimingLog - event=sync time_ns=800 duration_ns=100
                 """);
-        GroupTimings group = new GroupTimings(7, List.of(failed, successor), 100, true);
+        GroupTimings group = new GroupTimings(7, List.of(failed, successor, backup), 100, true);
 
         assertThat(Stream.of(150, 250, 350, 460, 550, 750, 860).map(time -> group.findStage(time, true)))
                 .containsExactly(

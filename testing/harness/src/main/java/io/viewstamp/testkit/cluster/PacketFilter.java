@@ -51,8 +51,8 @@ public final class PacketFilter {
         return ChildProcesses.start(new ProcessBuilder(command).inheritIO()).waitFor();
     }
 
-    /** Drops packets on arrival: a drop on departure would be reported to the sender's TCP. */
-    public static void isolateServer(ServerProcess server) {
+    /** Drops that share of the packets of {@code server}, on arrival: a drop on departure would be reported to the sender's TCP. */
+    public static void dropPackets(ServerProcess server, int lossPercent) {
         runCommand("nft", """
                 table %s {
                   set flows { typeof tcp sport . tcp dport; flags dynamic; size 1000000; }
@@ -62,15 +62,34 @@ public final class PacketFilter {
                   }
                   chain input {
                     type filter hook input priority 0;
+                    numgen random mod 1000 < %d accept;
                     tcp dport %d drop;
                     tcp sport . tcp dport @flows drop;
                     tcp dport . tcp sport @flows drop;
                   }
                 }
-                """.formatted(
-                        TABLE,
-                        readGroupId(server),
-                        HostAndPort.parse(server.getDirectAddress()).port()));
+                """.formatted(TABLE, readGroupId(server), 1000 - 10 * lossPercent, getPort(server)));
+    }
+
+    /** Drops what {@code server} sends on its connections to the other servers. It still receives theirs, and serves its clients. */
+    public static void cutOutgoingLinks(ServerProcess server) {
+        runCommand("nft", """
+                table %s {
+                  set flows { typeof tcp sport . tcp dport; flags dynamic; size 1000000; }
+                  chain output {
+                    type filter hook output priority 0;
+                    meta skgid %s tcp sport != %d add @flows { tcp sport . tcp dport };
+                  }
+                  chain input {
+                    type filter hook input priority 0;
+                    tcp sport . tcp dport @flows drop;
+                  }
+                }
+                """.formatted(TABLE, readGroupId(server), getPort(server)));
+    }
+
+    private static int getPort(ServerProcess server) {
+        return HostAndPort.parse(server.getDirectAddress()).port();
     }
 
     public static void removeRules() {

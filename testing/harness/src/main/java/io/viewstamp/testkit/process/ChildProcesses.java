@@ -53,7 +53,7 @@ public final class ChildProcesses {
         return cores.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", cpuList);
     }
 
-    /** Returns the command that runs the viewstamp command under the launcher's profile "server" or "client". */
+    /** Returns the command that runs the viewstamp command under one of the launcher's profiles. */
     public static List<String> buildViewstampCommand(String profile, List<String> jvmOptions, List<String> arguments) {
         // The launcher passes the product's class path; under Maven there is only that of the tests.
         String classPath = System.getProperty("viewstamp.node.classpath", System.getProperty("java.class.path"));

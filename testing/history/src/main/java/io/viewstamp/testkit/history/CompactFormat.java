@@ -32,10 +32,10 @@ final class CompactFormat {
     static void encodeOperation(Operation operation, CodedOutputStream output) throws IOException {
         Call call = operation.call();
         output.writeUInt32NoTag(call.kind().ordinal());
-        output.writeStringNoTag(call.key());
-        output.writeStringNoTag(call.value());
+        writeString(call.key(), output);
+        writeString(call.value(), output);
         output.writeInt64NoTag(call.expectedRevision());
-        output.writeStringNoTag(call.election());
+        writeString(call.election(), output);
         output.writeInt64NoTag(call.token());
         output.writeInt64NoTag(call.watchId());
 
@@ -45,18 +45,32 @@ final class CompactFormat {
         output.writeBoolNoTag(result.changed());
         output.writeBoolNoTag(value != null);
         if (value != null) {
-            output.writeStringNoTag(value);
+            writeString(value, output);
         }
         output.writeInt64NoTag(result.modRevision());
         output.writeInt64NoTag(result.token());
-        output.writeStringNoTag(result.error());
+        writeString(result.error(), output);
 
         output.writeInt64NoTag(operation.scheduledNanos());
         output.writeSInt64NoTag(operation.invokeNanos() - operation.scheduledNanos());
         output.writeSInt64NoTag(operation.completeNanos() - operation.invokeNanos());
-        output.writeStringNoTag(operation.client());
+        writeString(operation.client(), output);
         output.writeInt64NoTag(operation.sequence());
         output.writeUInt32NoTag(operation.outcome().ordinal());
+    }
+
+    /** Protobuf would copy even an ASCII string into a new array first. */
+    private static void writeString(String text, CodedOutputStream output) throws IOException {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) >= 0x80) {
+                output.writeStringNoTag(text);
+                return;
+            }
+        }
+        output.writeUInt32NoTag(text.length());
+        for (int index = 0; index < text.length(); index++) {
+            output.write((byte) text.charAt(index));
+        }
     }
 
     static Operation decodeOperation(String namespace, CodedInputStream input) throws IOException {

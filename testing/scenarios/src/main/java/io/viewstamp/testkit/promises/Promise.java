@@ -13,6 +13,7 @@ enum Promise {
     AT_MOST_ONCE,
     REAL_TIME_ORDER,
     CURRENT_READS,
+    LEASED_READS,
     COMPARE_AND_SET,
     ATOMIC_TRANSACTIONS,
     ATOMIC_INCREMENTS,
@@ -21,6 +22,7 @@ enum Promise {
     CONSISTENT_CACHE,
     CLIENT_ORDER,
     NOT_APPLIED,
+    NAMESPACE_LIMITS,
     WATCHES,
     LARGE_REVISION_READS,
     LARGE_REVISION_WATCHES,
@@ -123,8 +125,10 @@ enum Promise {
             case CURRENT_LEADER_READS -> LeadershipChecks.checkLeaderReads(record);
             case ALTERNATING_SHARD_CALLBACKS -> LeadershipChecks.checkShardCallbacks(record);
             case ONE_GROUP,
+                    LEASED_READS,
                     ATOMIC_INCREMENTS,
                     ORDERED_LEADER_OBSERVATIONS,
+                    NAMESPACE_LIMITS,
                     ALL_SHARDS_OWNED,
                     SHARD_TAKEOVER,
                     SHARD_RELEASE_TIMEOUT,

@@ -112,6 +112,8 @@ final class PromiseRun {
                 Workers.sleepMillis(stepRandom.nextInt(1000));
             });
         }
+        ReadLeaseScenario leases = new ReadLeaseScenario(record, target);
+        workers.startWorker("read-leases", stepRandom -> leases.changeLease(TestCluster.MOVING, stepRandom));
         workers.startWorker("exits", new ExitWorkload(record, target.getCluster(), TestCluster.MOVING)::runStep);
         KeyWorkload large = new KeyWorkload(target.getNamespace(CLIENT_NAMES.getFirst(), TestCluster.MOVING));
         workers.startWorker("large-writer", large::writeLargeKey);
@@ -153,7 +155,12 @@ final class PromiseRun {
                 CompletableFuture.runAsync(deletions::recreateNamespace, Thread::startVirtualThread);
         CompletableFuture<Void> copy = CompletableFuture.runAsync(
                 new ReplacementScenarios(record, target, "copied")::restoreBesideTheSource, Thread::startVirtualThread);
+        LimitScenario limits = new LimitScenario(record, target.getCluster());
+        CompletableFuture<Void> exhaustion =
+                CompletableFuture.runAsync(limits::exhaustLimits, Thread::startVirtualThread);
         replacements.restoreNamespace();
+        exhaustion.join();
+        workers.startWorker("rates", stepRandom -> limits.changeRates(TestCluster.MOVING, stepRandom));
         copy.join();
         recreation.join();
         commands.join();
@@ -165,6 +172,7 @@ final class PromiseRun {
                 () -> refusals.loseAcknowledgedState(random.nextBoolean()),
                 refusals::isolateNewMembers));
         faults.forEach(this::injectFault);
+        injectFault(new ReadLeaseScenario(record, target)::replaceLeaseHolder);
 
         faults.addAll(
                 List.of(replacements::recreateNamespace, replacements::restoreNamespace, randomFaults::wipeTwoNodes));

@@ -240,8 +240,10 @@ class PromiseTest {
             case ALTERNATING_SHARD_CALLBACKS ->
                 List.of(new ShardCallback("m", 1, true), new ShardCallback("m", 1, !valid));
             case ONE_GROUP,
+                    LEASED_READS,
                     ATOMIC_INCREMENTS,
                     ORDERED_LEADER_OBSERVATIONS,
+                    NAMESPACE_LIMITS,
                     ALL_SHARDS_OWNED,
                     SHARD_TAKEOVER,
                     SHARD_RELEASE_TIMEOUT,

@@ -11,10 +11,12 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.scenario.run.ClusterObserver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,9 +38,33 @@ class ReleaseUpgradeTest {
 
     @Test
     void previousReleaseIsUpgradedUnderLoad() throws IOException, InterruptedException {
-        JsonNode result = runScenario("rolling-upgrade", EarlierReleases.buildRelease("0.3.0", directory));
+        Path release = EarlierReleases.buildRelease("0.3.0", directory);
+        JsonNode result = runScenario("rolling-upgrade", release);
 
         assertThat(result.required("compared_shard_count").asLong()).isPositive();
+        assertImportIsRefused(EarlierBuild.openDirectory(release));
+    }
+
+    private void assertImportIsRefused(EarlierBuild build) throws IOException, InterruptedException {
+        ClusterOptions options = new ClusterOptions(3)
+                .setEarlierBuild(build)
+                .setLogDirectory(Files.createDirectory(directory.resolve("import")));
+        try (LocalCluster cluster = LocalCluster.start(options)) {
+            List<String> arguments = List.of(
+                    "import",
+                    "--namespace=copy",
+                    "--from-etcd=127.0.0.1:1",
+                    "--timeout=1m",
+                    "--endpoints=" + String.join(",", cluster.getEndpoints()));
+            Process command = new ProcessBuilder(ChildProcesses.buildViewstampCommand("client", List.of(), arguments))
+                    .redirectErrorStream(true)
+                    .start();
+
+            assertThat(command.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("[n1, n2, n3] have a feature_level below 4");
+            assertThat(command.waitFor()).isEqualTo(1);
+        }
     }
 
     @ParameterizedTest

@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 
 /** A seeded topology of 3 to 7 nodes, with limits so small that short runs reach them. */
 public final class Cluster {
+    /** Every node but one has it. */
+    public static final String COMMON_LABEL = "pool=common";
+
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final ReplicaMonitor monitor;
@@ -45,9 +48,10 @@ public final class Cluster {
                 .mapToObj(index -> new NodeIdentity(
                                 nodeNames.get(index),
                                 SimulatedNetwork.getAddress(nodeNames.get(index)),
-                                "zone" + index % zoneCount,
+                                "",
                                 listAddresses(),
                                 replacementTimeout)
+                        .withLocation("zone" + index % zoneCount, index == 1 ? List.of() : List.of(COMMON_LABEL))
                         .withRemovalTimeout(removalTimeout))
                 .map(identity -> new Machine(
                         this,
@@ -116,6 +120,10 @@ public final class Cluster {
                 .filter(Machine::isRestartingGracefully)
                 .map(Machine::getName)
                 .toList();
+    }
+
+    public boolean hasNodeOfEarlierRelease() {
+        return getMachines().stream().anyMatch(Machine::needsUpgrade);
     }
 
     List<Machine> getMachines() {

@@ -431,6 +431,17 @@ public final class FaultInjector {
         }
     }
 
+    public void injectFault(Fault fault, String node, long durationNanos) {
+        injectFault(fault, getMachine(node), durationNanos);
+    }
+
+    /** Resets every connection of {@code node}, which discards the messages in flight. */
+    public void resetConnections(String node) {
+        if (getMachine(node).isRunning()) {
+            getMachine(node).getProcess().resetConnections(100);
+        }
+    }
+
     private void injectFault(Fault fault, Machine machine, long durationNanos) {
         boolean losesState = fault == Fault.DISK_WIPE || fault == Fault.DISK_ROLLBACK || fault == Fault.DISK_CORRUPTION;
         if (!machine.isRunning() || (losesState && !tryAddLoss(machine))) {

@@ -66,7 +66,12 @@ public final class ReplicaMonitor {
         final Set<String> unrecoveredCopyNodes = new TreeSet<>();
 
         long lastProposalNanos;
+
+        @Nullable
+        DecisionInvariant decisions;
+
         final ProtocolInvariants invariants = new ProtocolInvariants();
+        final ReadLeaseInvariant readLeases = new ReadLeaseInvariant();
         final LogPrefixInvariant logPrefix = new LogPrefixInvariant(commandsByOpNumber);
     }
 
@@ -112,6 +117,13 @@ public final class ReplicaMonitor {
     /** Sets the listener that receives a node's name and the report of a replica that has changed on it. */
     void setReportListener(BiConsumer<String, ReplicaReport> listener) {
         onReport = listener;
+    }
+
+    /** Checks the shard decisions of a group that has started with an empty state. */
+    public void checkDecisions(long groupId) {
+        Group group = getGroup(groupId);
+        group.decisions = new DecisionInvariant(scheduler);
+        new TreeMap<>(group.commandsByOpNumber).forEach(group.decisions::checkCommand);
     }
 
     public Configuration getLatestConfiguration(long groupId) {
@@ -207,6 +219,7 @@ public final class ReplicaMonitor {
         shutdowns.onRunEnded(node);
         for (Group group : groups.values()) {
             group.reportsByNode.remove(node);
+            group.readLeases.removeReplica(node);
             if (group.supersededNodes.remove(node)) {
                 group.invariants.forgetRecovery(node);
             }
@@ -249,6 +262,15 @@ public final class ReplicaMonitor {
         }
         byte[] expected = getGroup(groupId).commandsByOpNumber.putIfAbsent(opNumber, command);
         if (expected == null) {
+            String holder = getGroup(groupId).readLeases.findStaleHolder(opNumber);
+            if (holder != null) {
+                reportViolation(node + " executed opNumber=" + opNumber + " of group " + groupId
+                        + " during the read lease of " + holder);
+            }
+            DecisionInvariant decisions = getGroup(groupId).decisions;
+            if (decisions != null) {
+                decisions.checkCommand(opNumber, command);
+            }
             onCommit.accept(node);
         } else if (!Arrays.equals(expected, command)) {
             reportViolation(node + " executed a different command at opNumber=" + opNumber + " of group " + groupId);
@@ -386,6 +408,7 @@ public final class ReplicaMonitor {
 
             @Override
             public void onReplicaOutput(long groupId, Replica replica) {
+                getGroup(groupId).readLeases.setReplica(node, replica);
                 String violation = getGroup(groupId).logPrefix.findViolation(node, replica);
                 if (violation != null) {
                     reportViolation(node, groupId, violation, replica.getReport());

@@ -1,6 +1,5 @@
 package io.viewstamp.simulator.runtime;
 
-import com.google.protobuf.MessageLite;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.server.runtime.Connection;
@@ -77,8 +76,8 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
         }
 
         @Override
-        public void send(MessageLite message) {
-            unsentFrames.add(message.toByteArray());
+        public void send(byte[] frame) {
+            unsentFrames.add(frame);
             if (unsentFrames.size() == 1) {
                 loop.executeAfterIteration(this::flush);
             }

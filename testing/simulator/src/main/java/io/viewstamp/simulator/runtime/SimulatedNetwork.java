@@ -22,7 +22,7 @@ public final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final long maxLatencyNanos;
-    private final int sendBufferBytes;
+    private int sendBufferBytes;
     private final Map<String, Map<String, Link>> links = new HashMap<>();
     private final Map<String, Port> portsByHost = new HashMap<>();
     private final Map<String, PacketQueue> packetQueuesByHost = new HashMap<>();
@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
         private long slowUntilNanos;
         private long extraLatencyNanos;
         private long nanosPerByte;
+        private long writeCount;
 
         /** Counts the bytes of {@code frames}, and returns the time that they take. */
         long transmitFrames(List<byte[]> frames) {
@@ -45,6 +46,7 @@ public final class SimulatedNetwork {
                 byteCount += frame.length;
             }
             sentBytes += byteCount;
+            writeCount++;
             return nanosPerByte * byteCount;
         }
 
@@ -77,6 +79,11 @@ public final class SimulatedNetwork {
     /** Returns the size of all frames so far. */
     public long getSentBytes() {
         return sentBytes;
+    }
+
+    /** Returns the writes so far on all connections from {@code source} to {@code target}. */
+    public long getWriteCount(String source, String target) {
+        return getLink(source, target).writeCount;
     }
 
     public void blockLink(String source, String target, long durationNanos) {
@@ -122,6 +129,11 @@ public final class SimulatedNetwork {
 
     boolean isPowered(String host) {
         return !poweredOffHosts.contains(host);
+    }
+
+    /** Replaces the random size of every connection's send buffer. */
+    public void setSendBufferBytes(int bytes) {
+        sendBufferBytes = bytes;
     }
 
     int getSendBufferBytes() {

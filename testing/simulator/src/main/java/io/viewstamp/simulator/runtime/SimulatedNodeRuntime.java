@@ -69,8 +69,21 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         return Math.max(storage.getLastSyncNanos(), walThread.getTaskNanos());
     }
 
+    public void stallControlLoop(long durationNanos) {
+        controlLoop.stall(durationNanos);
+    }
+
     public void stallReplicaLoop(int index, long durationNanos) {
         replicaLoops.get(index).stall(durationNanos);
+    }
+
+    /** Occupies each replica loop for {@code durationNanos} of CPU time. */
+    public void chargeReplicaLoops(long durationNanos) {
+        replicaLoops.forEach(loop -> loop.execute(() -> loop.chargeCpuTime(durationNanos)));
+    }
+
+    public void stallReplicaLoops(long durationNanos) {
+        replicaLoops.forEach(loop -> loop.stall(durationNanos));
     }
 
     public void stallRandomThread(long durationNanos) {

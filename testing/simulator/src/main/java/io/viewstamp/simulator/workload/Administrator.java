@@ -6,9 +6,11 @@ import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NodeName;
 import io.viewstamp.protocol.RemoveNodeRequest;
@@ -16,6 +18,7 @@ import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.replication.Configuration;
+import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.cluster.ReplicaMonitor;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +135,37 @@ final class Administrator {
         if (drawPercent(process.random, 30)) {
             repeatReadmissions();
         }
+        if (drawPercent(process.random, 25)) {
+            repeatConfigurations(drawElement(process.random, List.copyOf(replicaCountsByNamespace.keySet())));
+        }
+    }
+
+    /** Changes the placement constraints and the history, and finally removes the constraints, which can block a repair. */
+    private void repeatConfigurations(String namespace) {
+        NamespaceConfiguration change = NamespaceConfiguration.newBuilder()
+                .setHistoryMillis(active && process.random.nextBoolean() ? process.random.nextLong(1, 10_000) : 0)
+                .setRequiredLabels(Configurations.toNames(
+                        active && process.random.nextBoolean() ? List.of(Cluster.COMMON_LABEL) : List.of()))
+                .setPrimaryZone(active && process.random.nextBoolean() ? "zone" + process.random.nextInt(3) : "")
+                .setChosenNodes(Configurations.toNames(
+                        active && process.random.nextBoolean() ? drawElements(process.random, nodes, 3) : List.of()))
+                .build();
+        boolean isLast = !active;
+        Runnable next = () -> process.scheduleTask(500, 5000, () -> repeatConfigurations(namespace));
+        process.onCompletion(
+                process.client
+                        .getNamespace(namespace)
+                        .getRaw()
+                        .execute(io.viewstamp.protocol.Command.newBuilder()
+                                .setConfigure(change)
+                                .build()),
+                _ -> {
+                    process.scheduler.incrementCounter("admin.CONFIGURE.OK");
+                    if (!isLast) {
+                        next.run();
+                    }
+                },
+                _ -> next.run());
     }
 
     /** Makes each reconfiguration overlap the end of the previous one. */

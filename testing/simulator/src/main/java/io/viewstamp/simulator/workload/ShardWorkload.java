@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ final class ShardWorkload {
         CONFIGURE,
         RESIZE,
         MOVE,
+        REPEATED_MOVES,
         PIN,
         UNPIN,
         DRAIN,
@@ -185,6 +187,13 @@ final class ShardWorkload {
             case LOAD_SHIFT -> shiftLoads();
             case RESIZE -> countSuccess(event, admin.resizeAsync(random.nextInt(1, MAX_SHARD_COUNT + 1)));
             case MOVE -> countSuccess(event, admin.moveShardAsync(shard, target.instanceId));
+            // Each handoff races with the next decision, which may then name the earlier grant.
+            case REPEATED_MOVES -> {
+                for (int count = 0; count < 30; count++) {
+                    operator.scheduleTask(
+                            1, 100, () -> countSuccess(event, admin.moveShardAsync(shard, drawElement(random, hosts))));
+                }
+            }
             case PIN -> countSuccess(event, admin.pinShardAsync(shard, target.instanceId));
             case UNPIN -> countSuccess(event, admin.unpinShardAsync(shard));
             case EVICT -> countSuccess(event, admin.evictWorkerAsync(target.instanceId));
@@ -249,7 +258,12 @@ final class ShardWorkload {
             return List.of("an observed shard count equal to that of status=" + status);
         }
         List<String> missing = new ArrayList<>(tableChecker.getViolations());
-        if (runningProcesses.size() != hosts.size()
+        ShardSetStatus current = status;
+        long predecessorCount = current.workers().stream()
+                .filter(worker -> keepsOnlyUnplaceableShards(worker, current))
+                .count();
+        if (runningProcesses.size() != hosts.size() + predecessorCount
+                || current.workers().size() != hosts.size() + predecessorCount
                 || status.workers().stream().filter(ShardWorkload::isSettled).count() != hosts.size()) {
             missing.add("one working process per instance; workers=" + status.workers());
         }
@@ -288,6 +302,22 @@ final class ShardWorkload {
                         .allMatch(running -> running.isPrepared(index) == listedNames.contains(running.name));
     }
 
+    /** Unless its successor is drained, a replaced process keeps the shards for which no worker has capacity, and no others. */
+    private boolean keepsOnlyUnplaceableShards(ShardSetStatus.Worker worker, ShardSetStatus current) {
+        List<ShardSetStatus.Shard> shards = current.shards().stream()
+                .filter(shard -> shard.owner().equals(Optional.of(worker)))
+                .toList();
+        return worker.state() == ShardSetStatus.WorkerState.REPLACED
+                && !shards.isEmpty()
+                && current.workers().stream()
+                        .anyMatch(successor -> isSettled(successor)
+                                && !successor.drained()
+                                && successor.instanceId().equals(worker.instanceId()))
+                && current.workers().stream()
+                        .filter(ShardWorkload::isSettled)
+                        .noneMatch(other -> shards.stream().anyMatch(shard -> canReceive(other, shard)));
+    }
+
     private static boolean isSettled(ShardSetStatus.Worker worker) {
         return switch (worker.state()) {
             case ACTIVE, DRAINED, BACKING_OFF -> true;
@@ -306,8 +336,10 @@ final class ShardWorkload {
                                 .isEmpty());
     }
 
+    /** A replaced process may keep shards, but receives none: its worker's maximum is that of the successor. */
     private boolean canReceive(ShardSetStatus.Worker worker, ShardSetStatus.Shard shard) {
         return !worker.drained()
+                && worker.state() != ShardSetStatus.WorkerState.REPLACED
                 && worker.ownedShardCount() < worker.maxShards().orElse(Integer.MAX_VALUE)
                 && runningProcesses.stream()
                         .anyMatch(running -> running.name.equals(worker.name()) && running.acceptsShard(shard.index()));

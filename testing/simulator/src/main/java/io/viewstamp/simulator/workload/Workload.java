@@ -2,6 +2,7 @@ package io.viewstamp.simulator.workload;
 
 import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
 import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
+import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.simulator.cluster.Cluster;
@@ -40,6 +41,9 @@ public final class Workload {
     private final ShardWorkload shards;
     private final ReleaseWorkload releases;
     private final CounterWorkload counter;
+    private final ReadLeaseChanger readLeases;
+    private final LimitChanger limits;
+    private final KeyHashingWorkload hashing;
     private final List<Worker> workers = new ArrayList<>();
 
     /** The first host has no agent. */
@@ -76,6 +80,15 @@ public final class Workload {
                         new ClientProcess(cluster, workerHosts.getFirst(), ADMIN_TIMEOUT, random.split()),
                         new ClientProcess(cluster, workerHosts.getLast(), ADMIN_TIMEOUT, random.split())),
                 namespaces.getLast());
+        readLeases =
+                new ReadLeaseChanger(new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()), namespaces);
+        limits = new LimitChanger(new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()), namespaces);
+        hashing = new KeyHashingWorkload(
+                namespaces.getLast(),
+                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()),
+                workerHosts.stream()
+                        .map(host -> new ClientProcess(cluster, host, ADMIN_TIMEOUT, random.split()))
+                        .toList());
     }
 
     private static List<String> createNames(String prefix, int count) {
@@ -126,8 +139,15 @@ public final class Workload {
         faultsActive = true;
         administrator.start();
         shards.start();
+        cluster.getMonitor().checkDecisions(getGroupId(shards.namespace));
+        // The earlier release ignores the option that a worker hashes keys.
+        if (!cluster.hasNodeOfEarlierRelease() && drawPercent(random, 30)) {
+            hashing.start();
+        }
         releases.startRound();
         counter.start();
+        readLeases.start();
+        limits.start();
         sampleLeadership();
         probeNamespaces();
         scheduleWorkerFault();
@@ -202,8 +222,16 @@ public final class Workload {
         faultsActive = false;
         administrator.stop();
         shards.stopFaults();
+        hashing.terminate();
         releases.stopRounds();
+        readLeases.stop();
+        limits.stop();
         administrator.createNamespace(FINAL_NAMESPACE, 3);
+    }
+
+    /** Returns 0 in a run without read leases. */
+    public long getMaxReadLeaseNanos() {
+        return readLeases.getMaxLeaseNanos();
     }
 
     public void declareLost(String node, long durationNanos) {

@@ -8,9 +8,11 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -222,6 +224,73 @@ class ForcedRecoveryTest {
         cluster.runForMillis(30_000);
 
         assertThat(cluster.getStatus("n1", "default").getServing()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("The catalog waits for confirm-restart if no wiped member has adopted the frozen nodes")
+    void catalogServesOnceAllNodesRunAlthoughNoWipedMemberHasAdoptedFrozenNodes() {
+        ScriptedCluster cluster = wipeCatalogMembersWithStalledControlLoops();
+
+        cluster.waitUntilHealthy("default");
+    }
+
+    @Test
+    void confirmationEndsTheWaitOfACatalogWithoutFrozenNodes() {
+        ScriptedCluster cluster = wipeCatalogMembersWithStalledControlLoops();
+
+        cluster.run("n1", Requests.confirmRestart());
+
+        cluster.waitUntilHealthy("default");
+    }
+
+    @Test
+    void earlierFailedViewsDoNotDelayTheRecoveryOfAGroupWhoseBackupsAreWiped() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        List<String> members = List.of("n1", "n2", "n3");
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        // No view can start while the members' disks are stalled.
+        members.forEach(node -> cluster.getNode(node).stallDisk(15_000));
+        cluster.offer(groupId, members, Requests.put("key", "stalled"));
+        cluster.runForMillis(30_000);
+        cluster.waitUntilHealthy("default", "orders");
+        String primary = cluster.getStatus("n4", "orders").getPrimary();
+
+        members.stream()
+                .filter(node -> !node.equals(primary))
+                .forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(2_000);
+
+        assertThat(cluster.run("n4", Requests.forceRecovery("orders"))
+                        .getRoute()
+                        .getGroupId())
+                .isNotIn(0L, groupId);
+    }
+
+    /** Each wiped member recovers on its replica loop, while its stalled control loop sends no poll. */
+    private static ScriptedCluster wipeCatalogMembersWithStalledControlLoops() {
+        ScriptedCluster cluster = startWithReplacedNodes(6);
+        List<String> members = List.of("n1", "n2", "n3");
+        members.forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(10_000);
+        for (String wipedNode : List.of("n1", "n2")) {
+            cluster.replicaListener = (node, groupId) -> {
+                if (node.equals(wipedNode) && ControlPlane.isCatalogGroup(groupId)) {
+                    cluster.getNode(node).stallControlLoop(60_000);
+                }
+            };
+            cluster.getNode(wipedNode).restartEmpty();
+            cluster.runForMillis(10_000);
+        }
+        cluster.replicaListener = (_, _) -> {};
+        members.forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n3").restartEmpty();
+        List.of("n1", "n2", "n4", "n5", "n6")
+                .forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+        return cluster;
     }
 
     @Test

@@ -237,6 +237,11 @@ public final class ScriptedCluster {
 
     /** Sends one request on a new connection. A closed connection yields OUTCOME_UNKNOWN. */
     public CompletableFuture<Response> send(String node, Request.Builder request) {
+        return send(node, request, FeatureLevel.UNKNOWN);
+    }
+
+    /** As {@link #send(String, Request.Builder)}, for a client that announces {@code featureLevel}. */
+    public CompletableFuture<Response> send(String node, Request.Builder request, int featureLevel) {
         CompletableFuture<Response> result = new CompletableFuture<>();
         Request message = request.setId(1).build();
         client.execute(() -> {
@@ -244,6 +249,7 @@ public final class ScriptedCluster {
                     client.connect(SimulatedNetwork.getAddress(node), new ResponseListener(result));
             connection.send(Hello.newBuilder()
                     .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                    .setFeatureLevel(featureLevel)
                     .build());
             connection.send(message);
             var _ = result.thenRun(() -> client.execute(connection::close));
@@ -262,8 +268,9 @@ public final class ScriptedCluster {
         @Override
         public void onFrame(ByteBuffer frame) {
             try {
-                if (greeted) {
-                    result.complete(Response.parseFrom(frame));
+                Response response = greeted ? Response.parseFrom(frame) : null;
+                if (response != null && !response.hasRouteChange()) {
+                    result.complete(response);
                 }
                 greeted = true;
             } catch (InvalidProtocolBufferException e) {

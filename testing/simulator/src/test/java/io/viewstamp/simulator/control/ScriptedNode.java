@@ -37,7 +37,7 @@ public final class ScriptedNode {
 
     private final ScriptedCluster cluster;
     private final String host;
-    private final NodeIdentity identity;
+    private NodeIdentity identity;
     private final SplittableRandom random;
     private final Map<ProtocolEvent, Integer> eventCounts = new EnumMap<>(ProtocolEvent.class);
     private NodeOptions options;
@@ -246,8 +246,20 @@ public final class ScriptedNode {
         return budget;
     }
 
+    void stallControlLoop(long durationMillis) {
+        runtime.stallControlLoop(durationMillis * Scheduler.MILLISECOND);
+    }
+
     public void stallReplicaLoop(int index, long durationMillis) {
         runtime.stallReplicaLoop(index, durationMillis * Scheduler.MILLISECOND);
+    }
+
+    public void stallReplicaLoops(long durationMillis) {
+        runtime.stallReplicaLoops(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    public void chargeReplicaLoops(long durationMillis) {
+        runtime.chargeReplicaLoops(durationMillis * Scheduler.MILLISECOND);
     }
 
     /** Flips a bit in the middle of each checkpoint file. */
@@ -305,6 +317,12 @@ public final class ScriptedNode {
                         kill();
                     }
                 }));
+    }
+
+    void restartAt(String zone, String... labels) {
+        identity = identity.withLocation(zone, List.of(labels));
+        kill();
+        start();
     }
 
     public void kill() {

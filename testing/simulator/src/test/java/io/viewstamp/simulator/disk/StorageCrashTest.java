@@ -17,7 +17,8 @@ class StorageCrashTest {
     private static final int STEP_COUNT = 250;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("storage.seedCount", 6));
+        return LongStream.range(0, Long.getLong("storage.seedCount", 6))
+                .flatMap(seed -> LongStream.of(seed, StorageWorkload.FIRST_INHERITING_SEED + seed));
     }
 
     @ParameterizedTest
@@ -241,6 +242,11 @@ class StorageCrashTest {
         StorageWorkload workload = new StorageWorkload(seed, seed);
         workload.start(workload.disk.mount());
         workload.runSteps(STEP_COUNT);
+        if (seed >= StorageWorkload.FIRST_INHERITING_SEED) {
+            workload.finishWrites();
+            workload.restart(workload.disk.mount());
+            workload.runSteps(STEP_COUNT / 25);
+        }
         workload.finishWrites();
         assertThat(workload.failures).isEmpty();
         return workload;

@@ -12,15 +12,22 @@ import io.viewstamp.storage.StoredGroup.Condition;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** Issues seeded writes to a storage on a simulated disk, and keeps the expected state after each write. */
 final class StorageWorkload implements StorageListener {
     private static final StorageOptions OPTIONS = new StorageOptions("a", false, 128, 1024, 2);
+
+    /** Workloads from this seed on let each start inherit the previous run. */
+    static final long FIRST_INHERITING_SEED = 1_000_000;
 
     private static final long TEMPORARY_GROUP_ID = 100;
 
@@ -38,6 +45,11 @@ final class StorageWorkload implements StorageListener {
     /** Indexed by write sequence. */
     private final List<State> states = new ArrayList<>();
 
+    /** Parallel to {@link #states}: the condition of each group if the next start proves the disk current. */
+    private final List<Map<Long, Condition>> conditionHistory = new ArrayList<>();
+
+    private final Map<Long, Condition> conditions = new TreeMap<>();
+    private final boolean isInheriting;
     private Storage storage;
     private int durableSequence;
 
@@ -48,6 +60,7 @@ final class StorageWorkload implements StorageListener {
     record Reopened(State state, List<Condition> conditions) {}
 
     StorageWorkload(long seed, long diskSeed) {
+        isInheriting = seed >= FIRST_INHERITING_SEED;
         random = new SplittableRandom(seed);
         disk = new SimulatedDisk(new SplittableRandom(diskSeed));
         recordState(0);
@@ -83,11 +96,47 @@ final class StorageWorkload implements StorageListener {
     /** Starts the process that {@link #runSteps} drives, on an empty disk. */
     void start(Mount mount) throws IOException {
         storage = openStorage(mount).storage();
+        if (isInheriting) {
+            storage.enableInheritance();
+        }
+    }
+
+    /** Returns what a start may find whose verdict on the disk is {@code verdict}. */
+    List<Reopened> getAllowedResults(Condition verdict) {
+        return IntStream.range(durableSequence, states.size())
+                .mapToObj(index -> new Reopened(
+                        states.get(index),
+                        conditionHistory.get(index).values().stream()
+                                .map(condition -> Collections.max(List.of(condition, verdict)))
+                                .toList()))
+                .toList();
+    }
+
+    /** Starts another process, which {@link #runSteps} drives from then on. Returns the state that it found. */
+    Reopened restart(Mount mount) throws IOException {
+        Storage.Opened opened = openStorage(mount);
+        Reopened reopened = readState(opened);
+        storage = opened.storage();
+        List.of(walTasks, backgroundTasks, groupTasks, failures, states, conditionHistory)
+                .forEach(Collection::clear);
+        List.of(handles, groups, nodeRecords, conditions).forEach(Map::clear);
+        groups.putAll(reopened.state().groups());
+        nodeRecords.putAll(reopened.state().nodeRecords());
+        for (StoredGroup group : opened.groups()) {
+            handles.put(group.groupId(), storage.openGroup(group.groupId(), groupTasks::add));
+            conditions.put(group.groupId(), group.condition());
+        }
+        durableSequence = 0;
+        recordState(0);
+        return reopened;
     }
 
     /** Starts another process and reads all its state. */
     Reopened reopen(Mount mount) throws IOException {
-        Storage.Opened opened = openStorage(mount);
+        return readState(openStorage(mount));
+    }
+
+    private static Reopened readState(Storage.Opened opened) throws IOException {
         Map<Long, Group> storedGroups = new TreeMap<>();
         for (StoredGroup group : opened.groups()) {
             byte[] checkpoint = StoredCheckpoints.readContent(opened.storage(), group);
@@ -150,11 +199,17 @@ final class StorageWorkload implements StorageListener {
         runAllTasks();
     }
 
+    /** Adds a group whose log fills {@code segmentCount} segments. */
+    void addLargeGroup(int segmentCount) {
+        handles.put(TEMPORARY_GROUP_ID, storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add));
+        String entry = "v".repeat(segmentCount * OPTIONS.segmentSizeBytes());
+        rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of(entry), 0));
+        finishWrites();
+    }
+
     /** Fills several segments and then frees all but the last, so that some become spare. */
     void createSpareSegments() {
-        handles.put(TEMPORARY_GROUP_ID, storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add));
-        rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v".repeat(5 * OPTIONS.segmentSizeBytes())), 0));
-        finishWrites();
+        addLargeGroup(5);
         rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v"), 0));
         finishWrites();
     }
@@ -189,6 +244,7 @@ final class StorageWorkload implements StorageListener {
             rewriteGroup(groupId, new Group(createText(10), 0, "", List.of(), 0));
         } else if (choice == 1) {
             groups.remove(groupId);
+            conditions.remove(groupId);
             recordState(handles.remove(groupId).delete());
         } else if (choice < 6) {
             long opNumber = group.checkpointOpNumber() + group.entries().size() + 1;
@@ -199,11 +255,15 @@ final class StorageWorkload implements StorageListener {
                             output -> output.write(content.getBytes(UTF_8)),
                             () -> rewriteGroup(groupId, new Group(createText(10), opNumber, content, List.of(), 1)));
         } else {
-            appendEntries(groupId, group);
+            appendEntries(groupId, group, random::nextBoolean);
         }
     }
 
-    private void appendEntries(long groupId, Group group) {
+    void appendMetadataToAllGroups() {
+        new TreeMap<>(groups).forEach((groupId, group) -> appendEntries(groupId, group, () -> true));
+    }
+
+    private void appendEntries(long groupId, Group group, BooleanSupplier metadataChoice) {
         int keptCount = Math.max(0, group.entries().size() - random.nextInt(2));
         List<String> added = new ArrayList<>();
         for (int count = random.nextInt(3); count > 0; count--) {
@@ -211,9 +271,12 @@ final class StorageWorkload implements StorageListener {
         }
         List<String> entries = new ArrayList<>(group.entries().subList(0, keptCount));
         entries.addAll(added);
-        boolean replacesMetadata = random.nextBoolean();
+        boolean replacesMetadata = metadataChoice.getAsBoolean();
         String metadata = replacesMetadata ? createText(10) : group.metadata();
         long commit = group.commit() + 1;
+        if (replacesMetadata) {
+            conditions.put(groupId, Condition.CURRENT);
+        }
         groups.put(groupId, new Group(metadata, group.checkpointOpNumber(), group.checkpoint(), entries, commit));
         recordState(handles.get(groupId)
                 .append(
@@ -225,6 +288,7 @@ final class StorageWorkload implements StorageListener {
 
     private void rewriteGroup(long groupId, Group group) {
         groups.put(groupId, group);
+        conditions.put(groupId, Condition.CURRENT);
         byte[] metadata = group.metadata().getBytes(UTF_8);
         recordState(handles.get(groupId)
                 .rewrite(metadata, group.checkpointOpNumber(), encode(group.entries()), group.commit()));
@@ -235,6 +299,7 @@ final class StorageWorkload implements StorageListener {
             throw new AssertionError("writeSequence=" + writeSequence + ", expected " + states.size());
         }
         states.add(new State(new TreeMap<>(groups), new TreeMap<>(nodeRecords)));
+        conditionHistory.add(new TreeMap<>(conditions));
     }
 
     private String createText(int maxRepeatCount) {

@@ -38,10 +38,12 @@ import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -81,6 +83,13 @@ class MemoryPressureTest extends ScriptedFailureTest {
                         .distinct()
                         .count()
                 == 1;
+    }
+
+    private long getHighestCommitNumber() {
+        return cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList().stream()
+                .mapToLong(member -> member.getCommitNumber())
+                .max()
+                .orElseThrow();
     }
 
     private String getMemberStatus(String node) {
@@ -410,6 +419,10 @@ class MemoryPressureTest extends ScriptedFailureTest {
     private Command startOvercommittedClusterWithoutDiskSpace() {
         startCluster(LIMITS);
         putValues("key", 220);
+        return overcommitWithoutDiskSpace();
+    }
+
+    private Command overcommitWithoutDiskSpace() {
         Command put = Command.newBuilder()
                 .setPut(PutRequest.newBuilder()
                         .setKey(ByteString.copyFromUtf8("lock"))
@@ -451,6 +464,24 @@ class MemoryPressureTest extends ScriptedFailureTest {
         client.await(client.namespace.getRaw().execute(put));
     }
 
+    @Test
+    @ExpectedFailure("the backup has no memory for the entries that precede the deletion")
+    void deletionFreesAnOvercommittedGroupWhoseQuorumNeedsALaggingBackup() {
+        startCluster(LIMITS);
+        putValues("key", 220);
+        cluster.getNode(backups.getFirst()).setDiskSpace(new DiskSpace(1L << 30, 3 << 20));
+        cluster.runForMillis(1000);
+        putValues("key", 100);
+        overcommitWithoutDiskSpace();
+
+        cluster.getNode(backups.getLast()).kill();
+        cluster.runForMillis(2000);
+        ScriptedClient operator = new ScriptedClient(cluster, "operator");
+
+        assertThatCode(() -> operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key"))))
+                .doesNotThrowAnyException();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"n1", "n2", "n3"})
     void groupWhoseEphemeralKeysGrewBeyondAllDiskLimitsToleratesAFailure(String failedNode) {
@@ -477,12 +508,16 @@ class MemoryPressureTest extends ScriptedFailureTest {
     @Test
     void deletionFreesAnOvercommittedGroupAfterManyRegistrations() {
         startOvercommittedClusterWithoutDiskSpace();
+        long initialCommitNumber = getHighestCommitNumber();
         for (int index = 0; index < 720; index++) {
             ScriptedClient otherClient = new ScriptedClient(cluster, "other" + index);
             var _ = otherClient.namespace.deleteAsync("absent");
             cluster.runForMillis(50);
             otherClient.client.abort();
         }
+        assertThat(getHighestCommitNumber() - initialCommitNumber)
+                .as("log entries during 720 registrations")
+                .isLessThan(20);
         ScriptedClient operator = new ScriptedClient(cluster, "operator");
 
         assertThatCode(() -> operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key"))))
@@ -534,6 +569,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         }
         assertThat(getUsedBytes(isPrimary ? primary : backups.getFirst(), "log_bytes"))
                 .isLessThan(24L << 20);
+        assertThat(haveEqualCommitNumbers()).isFalse();
 
         node.setDiskSpace(DiskSpace.UNLIMITED);
         cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
@@ -877,6 +913,12 @@ class MemoryPressureTest extends ScriptedFailureTest {
 
     /** Lists all keys while a client overwrites one, and returns the number of overwrites. */
     private int listUnderOverwrites(ScriptedClient reader, int pageKeyCount, int pauseMillis, String value) {
+        return listUnderWrites(reader, pageKeyCount, pauseMillis, _ -> client.namespace.putAsync("large", value));
+    }
+
+    /** Lists all keys, starts each write once the previous one has ended, and returns the number of successful writes. */
+    private int listUnderWrites(
+            ScriptedClient reader, int pageKeyCount, int pauseMillis, IntFunction<CompletableFuture<Long>> write) {
         RangeRequest.Builder range = RangeRequest.newBuilder()
                 .setKey(ByteString.copyFromUtf8("k"))
                 .setRangeEnd(ByteString.copyFromUtf8("l"))
@@ -896,7 +938,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
             for (int step = 0; step < pauseMillis / 20; step++) {
                 if (put.isDone()) {
                     putCount += put.isCompletedExceptionally() ? 0 : 1;
-                    put = client.namespace.putAsync("large", value);
+                    put = write.apply(putCount);
                 }
                 cluster.runForMillis(20);
             }
@@ -920,6 +962,74 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThat(getUsedBytes(primary, "history_bytes")).isLessThan(HEAP_BYTES / 20);
     }
 
+    /** The list needs the former values of all keys, which exceed {@code history_bytes} about twenty times. */
+    @ParameterizedTest
+    @CsvSource({"false, 230, 20000, 1", "true, 230, 20000, 1", "false, 4000, 1000, 20", "true, 4000, 1000, 20"})
+    void listOfAFullNodeCompletesUnderScatteredWrites(
+            boolean readsFromBackup, int keyCount, int valueBytes, int concurrency) {
+        startCluster(LIMITS);
+        String value = "x".repeat(valueBytes);
+        IntStream.range(0, keyCount).forEach(index -> client.put("key" + index, value));
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        reader.disconnectFrom(readsFromBackup ? List.of(primary) : backups, 120_000);
+        reader.getValue("key0");
+        IntFunction<CompletableFuture<Long>> write = round -> IntStream.range(0, concurrency)
+                .mapToObj(index -> client.namespace.putAsync("key" + (round * concurrency + index) % keyCount, value))
+                .toList()
+                .getLast();
+
+        assertThat(listUnderWrites(reader, keyCount / 100, 200, write)).isGreaterThan(15);
+
+        assertThat(getUsedBytes(primary, "heap_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        long endMillis = cluster.getNowMillis();
+        IntStream.range(0, 30).forEach(round -> client.await(write.apply(round)));
+        assertThat(cluster.getNowMillis() - endMillis).isLessThan(5000);
+    }
+
+    @Test
+    void listOfSingleKeysDelaysScatteredWritesOnlyForALimitedTime() {
+        startCluster(LIMITS);
+        putValues("key", 230);
+        long startMillis = cluster.getNowMillis();
+        ScriptedClient writer = new ScriptedClient(cluster, "writer");
+        List<Throwable> failures = new ArrayList<>();
+
+        assertThatThrownBy(() -> listUnderWrites(
+                        new ScriptedClient(cluster, "reader"),
+                        1,
+                        400,
+                        index -> writer.namespace
+                                .withTimeout(Duration.ofSeconds(2))
+                                .putAsync("key" + index % 230, VALUE)
+                                .whenComplete((_, failure) ->
+                                        Optional.ofNullable(failure).ifPresent(failures::add))))
+                .hasCauseInstanceOf(CompactedException.class);
+
+        assertThat(cluster.getNowMillis() - startMillis).isBetween(60_000L, 70_000L);
+        assertThat(failures)
+                .isNotEmpty()
+                .allSatisfy(failure -> assertThat(failure).hasMessageContaining("paged list"));
+    }
+
+    @Test
+    void readersOfFirstPagesDelayNoScatteredWrite() {
+        startCluster(LIMITS);
+        putValues("key", 230);
+        Request firstPage = Request.newBuilder()
+                .setRange(RangeRequest.newBuilder()
+                        .setKey(ByteString.copyFromUtf8("k"))
+                        .setRangeEnd(ByteString.copyFromUtf8("l"))
+                        .setLimit(5))
+                .build();
+
+        for (int index = 0; index < 100; index++) {
+            client.await(client.namespace.getRaw().call(firstPage));
+            CompletableFuture<Long> put = client.namespace.putAsync("key" + index, VALUE);
+            cluster.runForMillis(200);
+            assertThat(put).isCompleted();
+        }
+    }
+
     @Test
     void listOfSingleKeysCompletesAndDelaysNoOverwrite() {
         startCluster(LIMITS);
@@ -927,7 +1037,8 @@ class MemoryPressureTest extends ScriptedFailureTest {
         putValues("key", 230);
 
         assertThat(listUnderOverwrites(new ScriptedClient(cluster, "reader"), 1, 100, VALUE.repeat(3)))
-                .isGreaterThan(230);
+                .as("puts, of at most 5 per page")
+                .isGreaterThan(230 * 4);
     }
 
     /** The keys take about 20% or 80% of the limit of {@code memory_bytes}. */
@@ -1150,10 +1261,11 @@ class MemoryPressureTest extends ScriptedFailureTest {
         String value = VALUE.substring(19_000);
         client.put("probe", value);
         fillAsEarlierRelease(kind);
-        // The nodes have had no limit so far. A checkpoint must replace the history that the later limit could never
-        // hold.
-        for (int index = 0; index <= 600; index++) {
-            long revision = client.put("probe", index < 600 ? VALUE : value);
+        // The nodes have had no limit so far. With these keys, their checkpoint and its history exceed the whole later
+        // heap.
+        int paddingCount = kind == StateKind.EPHEMERAL_KEYS ? 600 : 0;
+        for (int index = 0; index <= paddingCount; index++) {
+            long revision = client.put("probe", index < paddingCount ? VALUE : value);
             client.await(client.namespace
                     .getRaw()
                     .execute(Command.newBuilder()

@@ -24,7 +24,7 @@ abstract class ScriptedFailureTest {
     List<String> backups;
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("failures.seedCount", 2));
+        return LongStream.rangeClosed(Long.getLong("failures.firstSeed", 1), Long.getLong("failures.seedCount", 2));
     }
 
     void startCluster() {

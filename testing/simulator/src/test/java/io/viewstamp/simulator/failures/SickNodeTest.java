@@ -14,8 +14,11 @@ import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -126,6 +129,24 @@ class SickNodeTest extends ScriptedFailureTest {
     }
 
     @Test
+    void nodesWithBusyButPromptLoopsFindAStarvedNodeSick() {
+        startSettledCluster(3, NodeOptions.DEFAULT);
+        backups.forEach(this::keepLoopsBusy);
+        runWrites(2_000);
+
+        starveNode(primary);
+        runWrites(3_000);
+
+        assertThat(getNodeStatus(backups.getFirst(), primary).getSickReason()).isNotEmpty();
+    }
+
+    /** Uses three quarters of each loop's time, in tasks of 3 ms. */
+    private void keepLoopsBusy(String node) {
+        cluster.getNode(node).chargeReplicaLoops(3);
+        cluster.scheduler.schedule(4 * MILLISECOND, () -> keepLoopsBusy(node));
+    }
+
+    @Test
     void primaryMovesIfOnlyItsLinksToItsBackupsAreSlow() {
         startSettledCluster(5, NodeOptions.DEFAULT);
         backups.forEach(backup -> delayLink(primary, backup));
@@ -138,15 +159,19 @@ class SickNodeTest extends ScriptedFailureTest {
     @Test
     void spreadClientsLeaveASickBackupUnlessTheyReachNoOtherMember() {
         startSettledCluster(3, NodeOptions.DEFAULT.withSpreadConnectionCount(1));
-        String sickNode = backups.getFirst();
         List<ScriptedClient> callers = new ArrayList<>();
         for (int index = 0; index < 12; index++) {
             callers.add(new ScriptedClient(cluster, "caller-" + index));
         }
-        ScriptedClient confined = new ScriptedClient(cluster, "confined");
-        confined.disconnectFrom(List.of(primary, backups.getLast()), 600_000);
-        Leadership leadership = confined.becomeLeader();
         runLoad(callers, 18_000, false);
+        String sickNode = findMostUsedBackup(callers);
+        ScriptedClient confined = new ScriptedClient(cluster, "confined");
+        confined.disconnectFrom(
+                cluster.getNodeNames().stream()
+                        .filter(node -> !node.equals(sickNode))
+                        .toList(),
+                600_000);
+        Leadership leadership = confined.becomeLeader();
 
         cluster.getNodeNames()
                 .forEach(peer -> cluster.network.delayLink(sickNode, peer, 100 * MILLISECOND, FAULT_NANOS));
@@ -155,11 +180,42 @@ class SickNodeTest extends ScriptedFailureTest {
         List<Long> afterVerdictMillis = runLoad(callers, 10_000, false);
         List<Long> confinedMillis = runLoad(List.of(confined), 10_000, false);
 
-        assertThat(beforeVerdictMillis).anyMatch(latencyMillis -> latencyMillis >= 100);
-        assertThat(afterVerdictMillis.stream().filter(latencyMillis -> latencyMillis >= 100))
+        assertThat(beforeVerdictMillis).anyMatch(latencyMillis -> latencyMillis >= 50);
+        assertThat(afterVerdictMillis.stream().filter(latencyMillis -> latencyMillis >= 50))
                 .hasSizeLessThan(afterVerdictMillis.size() / 100);
         assertThat(confinedMillis).hasSizeGreaterThan(900).allMatch(latencyMillis -> latencyMillis < 1_000);
         assertThat(leadership.isLeader()).isTrue();
+    }
+
+    private String findMostUsedBackup(List<ScriptedClient> callers) {
+        return Collections.max(
+                backups,
+                Comparator.comparingLong(backup -> callers.stream()
+                        .mapToLong(caller -> cluster.network.getWriteCount(caller.host, backup))
+                        .sum()));
+    }
+
+    @Test
+    void spreadClientsLeaveAStarvedBackupThatCannotRedirectThem() {
+        startSettledCluster(3, NodeOptions.DEFAULT.withSpreadConnectionCount(1));
+        List<ScriptedClient> callers = IntStream.range(0, 12)
+                .mapToObj(index -> new ScriptedClient(cluster, "caller-" + index))
+                .toList();
+        runLoad(callers, 25_000, false);
+
+        slowDownReplicaLoops(findMostUsedBackup(callers), 20);
+        runLoad(callers, 4_000, false);
+        List<Long> latenciesMillis = runLoad(callers, 8_000, false);
+        cluster.runForMillis(100);
+
+        assertThat(latenciesMillis).hasSize(800 * callers.size()).allMatch(latencyMillis -> latencyMillis < 100);
+    }
+
+    /** Each iteration is a quarter longer than the last, so the clients' timeouts grow with it. */
+    private void slowDownReplicaLoops(String node, long iterationMillis) {
+        cluster.getNode(node).stallReplicaLoops(iterationMillis);
+        cluster.scheduler.schedule(
+                (iterationMillis + 5) * MILLISECOND, () -> slowDownReplicaLoops(node, iterationMillis * 5 / 4));
     }
 
     @Test

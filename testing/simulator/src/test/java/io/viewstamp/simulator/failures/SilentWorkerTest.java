@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker falls silent, and a node fails before its session has expired. */
 class SilentWorkerTest extends ScriptedFailureTest {
@@ -30,6 +32,9 @@ class SilentWorkerTest extends ScriptedFailureTest {
 
     static final List<String> FAULTS =
             List.of("kill", "restart", "short pause", "long pause", "isolation", "partition", "disk stall");
+
+    /** An owner, and the time of its successor's grant. That future fails if the owner still leads then. */
+    private record Succession(ScriptedClient ownerClient, Leadership owner, CompletableFuture<Long> grantMillis) {}
 
     private final List<ScriptedClient> liveWorkers = new ArrayList<>();
     private final List<Object> liveWorkerLosses = new ArrayList<>();
@@ -96,25 +101,94 @@ class SilentWorkerTest extends ScriptedFailureTest {
     void successorIsGrantedWithinTheTtlAndHalfASecond(
             int memberCount, boolean spreadsClients, String fault, long faultDelayMillis) {
         startLiveWorkers(memberCount, spreadsClients);
+        Succession succession = startSuccession();
+        long silenceMillis = silenceAfterRenewal(succession);
+
+        cluster.runForMillis(faultDelayMillis);
+        injectFault(fault, primary);
+
+        assertGrantedInTime(succession, silenceMillis);
+    }
+
+    /** The successor renews too rarely to learn of the view from a late renewal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"long pause", "isolation", "partition"})
+    void successorThatHasJustStartedIsGrantedInTime(String fault) {
+        startLiveWorkers(3, false);
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        liveWorkers.add(successor);
+        Succession succession = startSuccession(successor, Duration.ofSeconds(30));
+        long silenceMillis = silenceAfterRenewal(succession);
+
+        cluster.runForMillis(1_900);
+        injectFault(fault, primary);
+
+        assertGrantedInTime(succession, silenceMillis);
+    }
+
+    @Test
+    void lateEventLoopBeforeAKillDoesNotRestartTheTtl() {
+        startLiveWorkers(3, false);
+        Succession succession = startSuccession();
+        long silenceMillis = silenceAfterRenewal(succession);
+
+        cluster.runForMillis(900);
+        cluster.getNode(primary).pause(120);
+        cluster.runForMillis(200);
+        injectFault("kill", primary);
+
+        assertGrantedInTime(succession, silenceMillis);
+    }
+
+    /** One of the two backups becomes the primary, and needs the other's record. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void renewalThatOneBackupMissedIsNotShortened(int backupIndex) {
+        startLiveWorkers(3, false);
+        Succession succession = startSuccession();
+        waitForRenewal(succession.owner());
+        cluster.runForMillis(TTL_MILLIS / 3 - 50);
+        cluster.network.blockLink(primary, backups.get(backupIndex), 60 * Scheduler.SECOND);
+        long silenceMillis = silenceAfterRenewal(succession);
+
+        injectFault("kill", primary);
+
+        assertGrantedInTime(succession, silenceMillis);
+    }
+
+    private Succession startSuccession() {
+        Succession succession = startSuccession(client, Duration.ofMillis(TTL_MILLIS));
+        cluster.runForMillis(CONNECTION_DELAY_MILLIS);
+        return succession;
+    }
+
+    private Succession startSuccession(ScriptedClient successor, Duration successorTtl) {
         ScriptedClient silent = new ScriptedClient(cluster, "silent");
         Leadership owner = silent.await(openSession(silent).campaignAsync(ELECTION, "silent"));
-        CompletableFuture<Long> grantMillis = openSession(client)
+        CompletableFuture<Long> grantMillis = successor
+                .await(successor.namespace.openSessionAsync(successorTtl))
                 .campaignAsync(ELECTION, "successor")
                 .thenApply(_ -> {
                     assertThat(owner.isLeader()).isFalse();
                     return cluster.getNowMillis();
                 });
-        cluster.runForMillis(CONNECTION_DELAY_MILLIS);
-        // The worst case is a worker that has just renewed.
+        return new Succession(silent, owner, grantMillis);
+    }
+
+    private void waitForRenewal(Leadership owner) {
         long deadlineNanos = owner.getDeadlineNanos();
         cluster.scheduler.runUntil(() -> owner.getDeadlineNanos() != deadlineNanos, Scheduler.SECOND);
-        long silenceMillis = cluster.getNowMillis();
-        silent.disconnectFrom(cluster.getNodeNames(), 60_000);
+    }
 
-        cluster.runForMillis(faultDelayMillis);
-        injectFault(fault, primary);
+    /** Returns the time at which the owner fell silent. The worst case is an owner that has just renewed. */
+    private long silenceAfterRenewal(Succession succession) {
+        waitForRenewal(succession.owner());
+        succession.ownerClient().disconnectFrom(cluster.getNodeNames(), 60_000);
+        return cluster.getNowMillis();
+    }
 
-        long delayMillis = client.await(grantMillis) - silenceMillis - TTL_MILLIS;
+    private void assertGrantedInTime(Succession succession, long silenceMillis) {
+        long delayMillis = client.await(succession.grantMillis()) - silenceMillis - TTL_MILLIS;
         assertThat(delayMillis).isLessThan(MAX_DELAY_MILLIS);
         cluster.runForMillis(4 * TTL_MILLIS);
         assertThat(liveWorkerLosses).isEmpty();

@@ -4,6 +4,7 @@ import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
@@ -11,6 +12,8 @@ import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -93,6 +96,37 @@ class StateLoadingTest extends ScriptedFailureTest {
         cluster.runForMillis(1_000);
 
         assertThat(getCatalog(wiped).getServing()).isTrue();
+    }
+
+    @Test
+    void backupsLoadAfterThePrimariesOnceAllNodesHaveRebooted() {
+        startCluster();
+        List<String> nodes = cluster.getNodeNames();
+        for (int index = 0; index < nodes.size(); index++) {
+            List<String> members = new ArrayList<>(nodes);
+            Collections.rotate(members, index);
+            cluster.run(
+                    primary,
+                    AdminRequest.newBuilder()
+                            .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                                    .setNamespace("rotated" + index)
+                                    .addAllNodes(members)));
+        }
+        cluster.waitUntilHealthy(NAMESPACE, "rotated0", "rotated1", "rotated2");
+
+        nodes.stream().map(cluster::getNode).forEach(ScriptedNode::reboot);
+        cluster.runForMillis(1_500);
+
+        List<NamespaceStatus> groups = cluster.getStatus(primary).getNamespacesList();
+        assertThat(groups).extracting(NamespaceStatus::getPrimary).containsAll(nodes);
+        assertThat(groups)
+                .allSatisfy(group -> assertThat(group.getMembersList())
+                        .allMatch(member ->
+                                member.getLoading() != member.getNode().equals(group.getPrimary())));
+        cluster.runForMillis(2_000);
+        assertThat(cluster.getStatus(primary).getNamespacesList())
+                .flatMap(NamespaceStatus::getMembersList)
+                .noneMatch(MemberStatus::getLoading);
     }
 
     @Test

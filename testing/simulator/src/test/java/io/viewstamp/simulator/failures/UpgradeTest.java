@@ -92,11 +92,18 @@ class UpgradeTest extends ScriptedFailureTest {
     @Test
     void newGroupHasThePreviousLevelAlthoughItsPrimaryCannotReachAMember() {
         cluster = ScriptedCluster.startInitialized(5, seed);
-        cluster.network.blockLink("n4", "n5", 600 * Scheduler.SECOND);
-        cluster.network.blockLink("n5", "n4", 600 * Scheduler.SECOND);
-        restartWithLevel("n4", FeatureLevel.CURRENT);
+        // The catalog's primary starts the group, so it must reach every member.
+        String catalogPrimary = cluster.getStatus("n1").getCatalog().getPrimary();
+        List<String> others = cluster.getNodeNames().stream()
+                .filter(node -> !node.equals(catalogPrimary))
+                .toList();
+        String groupPrimary = others.get(0);
+        String unreachableMember = others.get(1);
+        cluster.network.blockLink(groupPrimary, unreachableMember, 600 * Scheduler.SECOND);
+        cluster.network.blockLink(unreachableMember, groupPrimary, 600 * Scheduler.SECOND);
+        restartWithLevel(groupPrimary, FeatureLevel.CURRENT);
 
-        cluster.run("n1", Requests.create("orders", "n4", "n5", "n1"));
+        cluster.run(catalogPrimary, Requests.create("orders", groupPrimary, unreachableMember, catalogPrimary));
 
         assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
     }

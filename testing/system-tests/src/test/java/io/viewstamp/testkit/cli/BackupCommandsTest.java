@@ -50,7 +50,19 @@ class BackupCommandsTest {
 
     @Test
     void restoreKeepsTheQuotaAndTheSettingsOfShardSets() {
-        cli.run("namespace create configured --quota-bytes 5000000").getText();
+        cli.run("namespace create configured --quota-bytes 5000000 --history 1h")
+                .getText();
+        assertThat(cli.run("namespace configure configured").getText()).contains("3600s");
+        cli.run("namespace configure configured --history 25d").assertFailure(2, "24d");
+        assertThat(cli.run("namespace configure configured --history 2h").getText())
+                .contains("7200s");
+        cli.run("namespace configure configured --read-lease 3s").assertFailure(2, "2s");
+        assertThat(cli.run("namespace configure configured --read-lease 40ms").getText())
+                .contains("40ms");
+        cli.run("namespace set-quota configured --reads-per-second -1").assertFailure(2, "reads_per_second=-1");
+        cli.run("namespace set-quota configured --writes-per-second 7000 --watches-per-client 70")
+                .getText();
+        assertThat(cli.run("namespace set-quota configured").getText()).contains("5000000", "7000", "unlimited");
         joinWorkers("configured");
         for (String command : List.of("resize jobs --shards 6", "move jobs 1 --to b --pin", "drain jobs c")) {
             cli.run("shards " + command + " -n configured").getText();
@@ -61,6 +73,9 @@ class BackupCommandsTest {
                 .configure(ShardSetConfiguration.empty().withStandbyCount(2));
         NamespaceSettings settings = cluster.getAdmin().getSettings("configured");
         assertThat(settings.getShardSetsList()).hasSize(2);
+        assertThat(settings.getConfiguration().getHistoryMillis()).isEqualTo(7_200_000);
+        assertThat(settings.getConfiguration().getReadLeaseMillis()).isEqualTo(40);
+        assertThat(settings.getConfiguration().getWatchesPerClient()).isEqualTo(70);
 
         cli.run("backup -n configured " + directory.resolve("configured.backup"))
                 .getText();

@@ -38,8 +38,10 @@ class CommandsTest {
 
     @BeforeAll
     static void startCluster() {
-        cluster =
-                LocalCluster.start(new ClusterOptions(5).setInitialize(false).addJvmOptions("-XX:TieredStopAtLevel=1"));
+        cluster = LocalCluster.start(new ClusterOptions(5)
+                .setInitialize(false)
+                .addServerArguments("--label=region=eu", "--label= disk = ssd")
+                .addJvmOptions("-XX:TieredStopAtLevel=1"));
         cli = new CommandRunner(cluster.getEndpoints());
         assertThat(cli.run("status").getText()).contains("not initialized");
         assertThat(cli.run("init").getText()).contains("initialized");
@@ -181,6 +183,27 @@ class CommandsTest {
         assertThat(namespace.get("name").asText()).isEqualTo("default");
         assertThat(namespace.get("group_id").isTextual()).isTrue();
         assertThat(namespace.get("members").findValuesAsText("node")).hasSize(3);
+    }
+
+    @Test
+    void placementFollowsItsConstraintsAndStatusExplainsTheOthers() {
+        cli.run("namespace create placed --require-label region=us").assertFailure(1, "region=us");
+        cli.run("namespace create placed --require-label region").assertFailure(2, "KEY=VALUE");
+        cli.run("namespace create placed --nodes n1,n2,n3 --require-label disk=ssd")
+                .getText();
+        cli.run("namespace move placed --to n1,n2,absent").assertFailure(1, "absent");
+        assertThat(cli.run("namespace configure placed --primary-zone z2").getText())
+                .contains("n1,n2,n3", "disk=ssd", "z2");
+        Polling.waitUntilAsserted(
+                CommandRunner.TIMEOUT,
+                () -> assertThat(cluster.findPrimary("placed").getName()).isEqualTo("n2"));
+
+        CommandRunner.Outcome unmet = cli.run("namespace configure placed --any-nodes --require-label region=us");
+        assertThat(unmet.getText()).doesNotContain("n1", "ssd");
+        assertThat(unmet.error()).contains("only 0 live nodes have the labels [region=us]", "3 replicas");
+        assertThat(cli.run("status").getText())
+                .contains("disk=ssd,region=eu", "placed requires the labels [region=us]");
+        cli.run("namespace delete placed --yes").getText();
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Write;
+import io.viewstamp.security.AuditLog;
 import io.viewstamp.testkit.cluster.PortAllocator;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -66,7 +67,8 @@ class EtcdPipelineTest {
                 1,
                 new ResourceBudget("buffer_bytes", "n1", 64 << 20),
                 new ConnectionBudget(new ResourceBudget("connections", "n1", 1000)),
-                null));
+                null,
+                AuditLog.NONE));
         client = new EtcdClient(address, "orders");
     }
 

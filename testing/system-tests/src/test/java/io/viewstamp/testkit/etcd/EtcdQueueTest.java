@@ -9,11 +9,12 @@ import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.testkit.cluster.Polling;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lock calls and acquisitions that are repeated, cancelled or delayed. */
 class EtcdQueueTest extends EtcdClusterTest {
@@ -65,10 +66,28 @@ class EtcdQueueTest extends EtcdClusterTest {
         }
     }
 
+    enum AcquisitionForm {
+        RECIPE,
+        NESTED,
+        OVERSIZED,
+        WRITING
+    }
+
+    private static Etcd.TxnRequest convertAcquisition(Etcd.TxnRequest recipe, AcquisitionForm form) {
+        Etcd.TxnRequest.Builder txn = recipe.toBuilder();
+        switch (form) {
+            case RECIPE -> {}
+            case NESTED -> txn.clearSuccess().clearFailure().addFailureBuilder().setTxn(recipe);
+            case OVERSIZED -> txn.addAllFailure(Collections.nCopies(100, recipe.getFailure(0)));
+            case WRITING -> txn.addFailureBuilder().getPutBuilder().setKey(copyFromUtf8("other"));
+        }
+        return txn.build();
+    }
+
     /** The second waiter's key is not adopted. Its removal shows that the node has handled both cancellations. */
     @ParameterizedTest
-    @ValueSource(longs = {12, -12, 81985529216486895L})
-    void failedLockKeepsAKeyThatAClientRecipeHasAdopted(long lease) {
+    @CsvSource({"12, RECIPE", "-12, RECIPE", "81985529216486895, RECIPE", "12, NESTED", "12, OVERSIZED", "12, WRITING"})
+    void failedLockKeepsAKeyThatAClientRecipeHasAdopted(long lease, AcquisitionForm form) {
         client.call(EtcdMethods.LOCK, createLockRequest());
         client.call(
                 EtcdMethods.LEASE_GRANT,
@@ -92,7 +111,7 @@ class EtcdQueueTest extends EtcdClusterTest {
                         () -> keys.list("lock/").entries().size() == 3);
                 backup.pause();
             }
-            assertThat(other.call(EtcdMethods.TXN, createAcquisition(adoptedKey, lease))
+            assertThat(other.call(EtcdMethods.TXN, convertAcquisition(createAcquisition(adoptedKey, lease), form))
                             .getSucceeded())
                     .isFalse();
         }

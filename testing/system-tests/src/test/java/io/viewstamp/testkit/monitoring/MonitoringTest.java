@@ -103,7 +103,9 @@ class MonitoringTest {
     private static Map<LocalNode, Map<String, Double>> scrapeAllNodes() {
         Map<LocalNode, Map<String, Double>> values =
                 cluster.getNodes().stream().collect(Collectors.toMap(node -> node, MonitoringTest::scrapeSeries));
-        values.values().forEach(series -> series.keySet().removeIf(name -> name.startsWith(RATE_METRIC)));
+        values.values()
+                .forEach(series -> series.keySet()
+                        .removeIf(name -> name.startsWith(RATE_METRIC) || name.contains("operation=\"")));
         return values;
     }
 

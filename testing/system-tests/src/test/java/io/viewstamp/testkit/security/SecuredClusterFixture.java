@@ -79,7 +79,7 @@ abstract class SecuredClusterFixture {
                 .setEtcdApi(true)
                 .setHttpListener(true)
                 .setEventLoopCount(2)
-                .addServerArguments("--log-level=debug"));
+                .addServerArguments("--log-level=debug", "--audit-log=" + directory.resolve("audit.log")));
         ordersGroupId = cluster.getAdmin().createNamespace("orders", 3).getGroupId();
         secretsGroupId = cluster.getAdmin().createNamespace("secrets", 3).getGroupId();
         cluster.getClient().getNamespace("secrets").put("key", "secret value");

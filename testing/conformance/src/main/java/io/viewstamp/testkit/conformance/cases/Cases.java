@@ -19,6 +19,14 @@ public final class Cases {
             new Case("evicted-client", RetryCases::checkEvictedClient),
             new Case("silent-member", RetryCases::checkSilentMember),
             new Case("slow-responses", RetryCases::checkSlowResponses),
+            new Case("late-renewal", SickMemberCases::checkLateRenewal),
+            new Case("redirected-streams", SickMemberCases::checkRedirect),
+            new Case("refusing-members", SickMemberCases::checkProbes),
+            new Case("slow-handshakes", SickMemberCases::checkSlowHandshakes),
+            new Case("spread-streams", StandbyCases::checkSpreadStreams),
+            new Case("replaced-primary", StandbyCases::checkReplacedPrimary),
+            new Case("sick-member", StandbyCases::checkSickMember),
+            new Case("stopping-node", StandbyCases::checkStoppingNode),
             new Case("watch-resumption", WatchCases::checkResumption),
             new Case("watch-fragments", WatchCases::checkFragments),
             new Case("watch-compaction", WatchCases::checkCompaction),
@@ -28,6 +36,7 @@ public final class Cases {
             new Case("retried-renewal", DeadlineCases::checkRetriedRenewal),
             new Case("retried-opening", DeadlineCases::checkRetriedOpening),
             new Case("lost-grants", DeadlineCases::checkLostGrants),
+            new Case("unconfirmed-close", DeadlineCases::checkUnconfirmedClose),
             new Case("paused-process", DeadlineCases::checkPausedProcess),
             new Case("agent", AgentCase::checkRegistration),
             new Case("shard-handoff", ShardCases::checkHandoff),
@@ -38,6 +47,7 @@ public final class Cases {
             new Case("shard-preparation", PreparationCases::checkPreparation),
             new Case("shard-standbys", PreparationCases::checkStandbys),
             new Case("shard-leave-timeout", PreparationCases::checkLeaveTimeout),
+            new Case("shard-hung-preparation", PreparationCases::checkHungPreparation),
             new Case("node-faults", NodeFaultCase::checkNodeFaults, true));
 
     private Cases() {}

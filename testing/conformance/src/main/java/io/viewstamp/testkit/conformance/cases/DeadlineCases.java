@@ -170,6 +170,26 @@ final class DeadlineCases {
         }
     }
 
+    /** The cluster keeps the grant after a close that it has not received, so a resignation must not report success. */
+    static void checkUnconfirmedClose(CaseContext context) {
+        RecordingClient client = context.connectThroughProxy(Duration.ofSeconds(10));
+        Invocation session = client.openSession(Duration.ofMinutes(1));
+        RemoteCandidate leader = client.startCampaign(session, "e");
+        leader.awaitToken();
+        client.getProxy().setInterceptor(new Interceptor() {
+            @Override
+            public void onRequest(ProxiedConnection connection, Request request) {
+                if (!request.hasWrite()) {
+                    connection.sendToNode(request);
+                }
+            }
+        });
+
+        session.send("close").awaitResponse();
+
+        leader.getHandle().send("close").awaitError("outcome_unknown", "");
+    }
+
     /** A report of the session's expiry would end the leadership of a client with a wrong deadline just in time. */
     private static void sendUnlessSessionEnd(ProxiedConnection connection, Response response) {
         if (response.getFailure().getCode() != FailureCode.SESSION_NOT_FOUND) {

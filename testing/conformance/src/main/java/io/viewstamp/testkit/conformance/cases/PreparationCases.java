@@ -1,7 +1,9 @@
 package io.viewstamp.testkit.conformance.cases;
 
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED;
 import static io.viewstamp.testkit.conformance.fixture.Checks.checkEqual;
 import static io.viewstamp.testkit.conformance.fixture.Checks.checkTrue;
+import static io.viewstamp.testkit.conformance.fixture.Checks.sleepFor;
 import static io.viewstamp.testkit.conformance.fixture.Checks.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,14 +17,18 @@ import io.viewstamp.testkit.conformance.fixture.RecordingClient;
 import io.viewstamp.testkit.conformance.fixture.RemoteWorker;
 import io.viewstamp.testkit.conformance.proxy.Interceptor;
 import io.viewstamp.testkit.conformance.proxy.ProxiedConnection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Warm handoffs and standbys. {@link RemoteWorker} checks the order of each shard's callbacks. */
 final class PreparationCases {
     private static final int ALL_SHARDS = RemoteWorker.SHARD_COUNT;
+
+    private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(20);
 
     private PreparationCases() {}
 
@@ -111,6 +117,45 @@ final class PreparationCases {
         waitUntil(
                 "the grants to the worker that still prepares",
                 () -> readInfo(context).getMembers(0).getOwnedShardCount() == ALL_SHARDS);
+        hung.holdCallbacks(_ -> false);
+        hung.finishHeldCallbacks();
+        hung.awaitShardCount(ALL_SHARDS);
+    }
+
+    /** The owner leaves half-way through the preparation timeout, so its shards are granted to a worker that still prepares. */
+    static void checkHungPreparation(CaseContext context) {
+        RemoteWorker owner = join(context.connect(), _ -> false, "leave_timeout_ms", 1);
+        owner.awaitShardCount(ALL_SHARDS);
+        RecordingClient client = context.connectThroughProxy();
+        CompletableFuture<Long> resignationNanos = new CompletableFuture<>();
+        client.getProxy().setInterceptor(new Interceptor() {
+            @Override
+            public void onRequest(ProxiedConnection connection, Request request) {
+                if (request.getWrite().getCommand().getResign().getReason() == SHARD_RESIGN_REASON_ACQUIRE_FAILED) {
+                    resignationNanos.complete(System.nanoTime());
+                }
+                connection.sendToNode(request);
+            }
+        });
+        long timeoutNanos = PREPARATION_TIMEOUT.toNanos();
+        long joinNanos = System.nanoTime();
+        RemoteWorker hung = join(client, PreparationCases::isPreparation, "preparation_timeout_ms", (int)
+                PREPARATION_TIMEOUT.toMillis());
+        awaitEvents(hung, "prepare", ALL_SHARDS / 2);
+        sleepFor(PREPARATION_TIMEOUT.dividedBy(2));
+        long leaveNanos = System.nanoTime();
+        owner.getHandle().call("close");
+
+        // After a stall, the set may have ended the preparations before the grants.
+        if (System.nanoTime() - joinNanos < timeoutNanos) {
+            waitUntil("the resignation of a shard whose preparation hangs", resignationNanos::isDone);
+            checkTrue(
+                    resignationNanos.join() - joinNanos >= timeoutNanos,
+                    "the worker has resigned before the preparation timeout");
+            checkTrue(
+                    resignationNanos.join() - leaveNanos < timeoutNanos,
+                    "the worker has counted the preparation timeout from the grant");
+        }
         hung.holdCallbacks(_ -> false);
         hung.finishHeldCallbacks();
         hung.awaitShardCount(ALL_SHARDS);

@@ -55,6 +55,10 @@ public final class ProxiedConnection {
         sendToClient(Response.newBuilder().setId(requestId).setFailure(failure).build());
     }
 
+    public boolean isClosed() {
+        return clientSocket.isClosed();
+    }
+
     public void close() {
         try (Socket _ = nodeSocket) {
             clientSocket.close();

@@ -1,4 +1,4 @@
-package io.viewstamp.etcd.server;
+package io.viewstamp.cli.migration;
 
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Handler;
@@ -8,17 +8,13 @@ import java.util.logging.SimpleFormatter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes gRPC's warnings to the node's log at a limited rate, because any client can cause one with each call. */
+/** Passes gRPC's warnings to the log at a limited rate, because each failed connection attempt can cause one. */
 final class GrpcLog extends Handler {
     private static final Logger LOG = LoggerFactory.getLogger(GrpcLog.class);
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The field keeps the settings of the logger, which is otherwise only weakly reachable. */
     private static final java.util.logging.Logger ROOT_LOG = java.util.logging.Logger.getLogger("io.grpc");
-
-    /** Warns of each response that a closed connection discards. */
-    private static final java.util.logging.Logger STREAM_LOG =
-            java.util.logging.Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
     private static final GrpcLog HANDLER = new GrpcLog();
 
@@ -28,7 +24,6 @@ final class GrpcLog extends Handler {
 
     static synchronized void installHandler() {
         ROOT_LOG.setLevel(Level.WARNING);
-        STREAM_LOG.setLevel(Level.SEVERE);
         ROOT_LOG.setUseParentHandlers(false);
         ROOT_LOG.removeHandler(HANDLER);
         ROOT_LOG.addHandler(HANDLER);

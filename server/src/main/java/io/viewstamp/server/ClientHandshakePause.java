@@ -1,0 +1,70 @@
+package io.viewstamp.server;
+
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.runtime.Network;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Delays the TLS handshakes of clients while the replicas of a starting node recover. After a restart of all nodes, the
+ * clients' handshakes and refused calls would lengthen each round trip of those recoveries, which the clients wait for.
+ * Runs on the control loop. See journal/experiments/restart-time.md.
+ */
+final class ClientHandshakePause {
+    /** A recovery may wait for an absent member indefinitely, and {@code viewstamp status} must then be able to connect. */
+    static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A few replicas that fetch a checkpoint or lack a member must not delay the clients of all others. */
+    private static final double MAX_RECOVERING_FRACTION = 0.1;
+
+    interface Scheduler {
+        void schedule(long delayNanos, Runnable task);
+    }
+
+    /** Passes the status of each local replica to a callback, on the control loop. */
+    interface StatusCollector {
+        void collectStatuses(Consumer<List<ReplicaStatus>> callback);
+    }
+
+    private final Network network;
+    private final Scheduler scheduler;
+    private final StatusCollector collector;
+    private boolean isActive;
+
+    ClientHandshakePause(Network network, Scheduler scheduler, StatusCollector collector) {
+        this.network = network;
+        this.scheduler = scheduler;
+        this.collector = collector;
+    }
+
+    void startIfRecovering(List<ReplicaStatus> statuses) {
+        isActive = isRecovering(statuses) && network.trySetClientHandshakesPaused(true);
+        if (isActive) {
+            scheduler.schedule(MAX_DURATION_NANOS, this::resumeHandshakes);
+            checkStatuses(statuses);
+        }
+    }
+
+    private void checkStatuses(List<ReplicaStatus> statuses) {
+        if (isActive && isRecovering(statuses)) {
+            scheduler.schedule(POLL_INTERVAL_NANOS, () -> collector.collectStatuses(this::checkStatuses));
+        } else {
+            resumeHandshakes();
+        }
+    }
+
+    private static boolean isRecovering(List<ReplicaStatus> statuses) {
+        return statuses.stream().filter(ReplicaStatus.RECOVERING::equals).count()
+                > MAX_RECOVERING_FRACTION * statuses.size();
+    }
+
+    void resumeHandshakes() {
+        if (isActive) {
+            isActive = false;
+            var _ = network.trySetClientHandshakesPaused(false);
+        }
+    }
+}

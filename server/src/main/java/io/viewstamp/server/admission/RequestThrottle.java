@@ -1,0 +1,148 @@
+package io.viewstamp.server.admission;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
+import io.viewstamp.statemachine.codec.GetBatch;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the rate of one kind of request to one group, with a token bucket. Requests above the rate wait briefly, and their
+ * clients take turns. Immediate refusals would give the tokens to the client that retries most often.
+ */
+public final class RequestThrottle {
+    /** The bucket holds the tokens of this period. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Bounds how long requests that did not wait for a token can stop the others. */
+    private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int MIN_RETRY_DELAY_MILLIS = 20;
+
+    /** A client pauses all its writes for the retry delay, also a resignation. */
+    private static final int MAX_RETRY_DELAY_MILLIS = 100;
+
+    private final String limitName;
+    private final LongSupplier clock;
+    private final Consumer<OpenRequest> output;
+    private final SequencedMap<Object, ArrayDeque<OpenRequest>> backlogsByClient = new LinkedHashMap<>();
+
+    /** 0 without a limit. */
+    private long requestsPerSecond;
+
+    /** The time at which the bucket will be full. */
+    private long fullNanos;
+
+    private long admittedCount;
+
+    /** {@code output} receives the admitted requests, and those of one client in their order. */
+    public RequestThrottle(String limitName, LongSupplier clock, Consumer<OpenRequest> output) {
+        this.limitName = limitName;
+        this.clock = clock;
+        this.output = output;
+    }
+
+    public void setRate(long newRequestsPerSecond) {
+        if (newRequestsPerSecond != requestsPerSecond) {
+            requestsPerSecond = newRequestsPerSecond;
+            fullNanos = clock.getAsLong();
+        }
+    }
+
+    public boolean isIdle() {
+        return backlogsByClient.isEmpty();
+    }
+
+    /** Returns false if every request may bypass this throttle. */
+    public boolean isActive() {
+        return requestsPerSecond > 0 || !isIdle();
+    }
+
+    public void addRequest(OpenRequest request, Object client) {
+        backlogsByClient.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(request);
+        admitRequests();
+    }
+
+    /** Admits the waiting requests of {@code client} without tokens, because an unlimited one must follow them. */
+    public void releaseClient(Object client) {
+        ArrayDeque<OpenRequest> backlog = backlogsByClient.remove(client);
+        if (backlog != null) {
+            chargeDebt(backlog.size());
+            backlog.forEach(output);
+        }
+    }
+
+    /** Takes the tokens for requests that were admitted without one. */
+    public void chargeDebt(long requestCount) {
+        long maxFullNanos = Math.max(fullNanos, clock.getAsLong() + MAX_DEBT_NANOS);
+        takeTokens(requestCount);
+        fullNanos = Math.min(fullNanos, maxFullNanos);
+    }
+
+    /** Returns the number of requests that have taken a token since the previous call. */
+    public long pollAdmittedCount() {
+        long count = admittedCount;
+        admittedCount = 0;
+        return count;
+    }
+
+    public void tick() {
+        admitRequests();
+        long nowNanos = clock.getAsLong();
+        for (Iterator<ArrayDeque<OpenRequest>> backlogs =
+                        backlogsByClient.values().iterator();
+                backlogs.hasNext(); ) {
+            ArrayDeque<OpenRequest> backlog = backlogs.next();
+            OpenRequest first = backlog.getFirst();
+            // The writes behind a refused one would be out of order.
+            if (nowNanos - first.arrivalNanos > Math.min(MAX_WAIT_NANOS, first.getTimeoutNanos() / 2)) {
+                backlogs.remove();
+                Failure refusal = createRefusal(nowNanos);
+                backlog.forEach(request -> request.caller.sendFailure(request.request.id(), refusal));
+            }
+        }
+    }
+
+    private void admitRequests() {
+        while (!backlogsByClient.isEmpty()
+                && (requestsPerSecond == 0 || fullNanos - clock.getAsLong() <= BURST_NANOS)) {
+            Map.Entry<Object, ArrayDeque<OpenRequest>> turn = backlogsByClient.pollFirstEntry();
+            OpenRequest request = turn.getValue().remove();
+            if (!turn.getValue().isEmpty()) {
+                backlogsByClient.put(turn.getKey(), turn.getValue());
+            }
+            if (request.open) {
+                int requestCount = request.request instanceof GetBatch batch ? batch.getSize() : 1;
+                takeTokens(requestCount);
+                admittedCount += requestCount;
+                output.accept(request);
+            }
+        }
+    }
+
+    private void takeTokens(long count) {
+        if (requestsPerSecond > 0) {
+            fullNanos = Math.max(fullNanos, clock.getAsLong()) + TimeUnit.SECONDS.toNanos(count) / requestsPerSecond;
+        }
+    }
+
+    private Failure createRefusal(long nowNanos) {
+        long delayMillis = TimeUnit.NANOSECONDS.toMillis(fullNanos - BURST_NANOS - nowNanos);
+        int retryDelayMillis = Math.clamp(delayMillis, MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
+        return Failure.newBuilder()
+                .setCode(FailureCode.OVERLOADED)
+                .setReason(FailureReason.RATE_LIMITED)
+                .setMessage("the namespace has reached its limit of " + limitName + "=" + requestsPerSecond
+                        + "; retry after " + retryDelayMillis + " ms")
+                .setRetryDelayMillis(retryDelayMillis)
+                .build();
+    }
+}

@@ -1,0 +1,85 @@
+package io.viewstamp.server;
+
+import static io.viewstamp.server.ClientHandshakePause.MAX_DURATION_NANOS;
+import static io.viewstamp.server.ClientHandshakePause.POLL_INTERVAL_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClientHandshakePauseTest {
+    private static final int REPLICA_COUNT = 20;
+
+    private final List<Boolean> pauseChanges = new ArrayList<>();
+    private final Map<Long, Runnable> timersByDelay = new HashMap<>();
+    private int recoveringCount = REPLICA_COUNT;
+
+    private final Network network = new Network() {
+        @Override
+        public Listener listen(Function<EventLoop, ConnectionHandler> handlerFactory) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void connect(EventLoop loop, String address, ConnectionHandler handler) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean trySetClientHandshakesPaused(boolean paused) {
+            return pauseChanges.add(paused);
+        }
+    };
+
+    private final ClientHandshakePause pause =
+            new ClientHandshakePause(network, timersByDelay::put, callback -> callback.accept(listStatuses()));
+
+    private List<ReplicaStatus> listStatuses() {
+        return IntStream.range(0, REPLICA_COUNT)
+                .mapToObj(index -> index < recoveringCount ? ReplicaStatus.RECOVERING : ReplicaStatus.NORMAL)
+                .toList();
+    }
+
+    @Test
+    void endsWhenAtMostATenthOfTheReplicasRecover() {
+        pause.startIfRecovering(listStatuses());
+        recoveringCount = 3;
+        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true);
+
+        recoveringCount = 2;
+        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true, false);
+        assertThat(timersByDelay).doesNotContainKey(POLL_INTERVAL_NANOS);
+    }
+
+    @Test
+    void endsAtItsTimeoutWhileAllReplicasRecover() {
+        pause.startIfRecovering(listStatuses());
+        timersByDelay.remove(MAX_DURATION_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true, false);
+
+        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true, false);
+        assertThat(timersByDelay).isEmpty();
+    }
+
+    @Test
+    void doesNotBeginOnANodeWithoutRecoveringReplicas() {
+        recoveringCount = 0;
+        pause.startIfRecovering(listStatuses());
+        pause.startIfRecovering(List.of());
+
+        assertThat(pauseChanges).isEmpty();
+        assertThat(timersByDelay).isEmpty();
+    }
+}

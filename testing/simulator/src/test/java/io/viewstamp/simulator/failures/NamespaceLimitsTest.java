@@ -1,0 +1,239 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.Watch;
+import io.viewstamp.client.WatchEvent;
+import io.viewstamp.client.WatchListener;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.NamespaceConfiguration;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.simulator.control.Requests;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.statemachine.codec.GetBatch;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The limits of {@code namespace set-quota} on rates and clients. */
+class NamespaceLimitsTest extends ScriptedFailureTest {
+    private static final int RATE = 200;
+    private static final int DURATION_SECONDS = 10;
+
+    /** The pipeline in which the etcd API sends the reads that no rate limits. */
+    private static final int LEASE_PIPELINE_INDEX = 3;
+
+    private final List<Object> watchResults = new ArrayList<>();
+
+    @Test
+    void clientsShareTheWriteRateWhateverTheirConcurrency() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(RATE));
+        ScriptedClient light = new ScriptedClient(cluster, "light");
+
+        ClosedLoop heavyLoad = new ClosedLoop(500, () -> client.namespace.putAsync("heavy", ""));
+        ClosedLoop lightLoad = new ClosedLoop(4, () -> light.namespace.putAsync("light", ""));
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat((heavyLoad.getSuccessCount() + lightLoad.getSuccessCount()) / DURATION_SECONDS)
+                .isBetween(RATE * 9 / 10, RATE * 11 / 10);
+        assertThat(lightLoad.getSuccessCount() / DURATION_SECONDS).isGreaterThan(RATE / 3);
+    }
+
+    @Test
+    void readRateAppliesToAllMembersTogether() {
+        startCluster(NodeOptions.DEFAULT.withSpreadConnectionCount(1));
+        configure(NamespaceConfiguration.newBuilder().setReadsPerSecond(RATE));
+
+        List<ClosedLoop> loads = IntStream.range(0, 12)
+                .mapToObj(index -> new ScriptedClient(cluster, "reader" + index))
+                .map(reader -> new ClosedLoop(2, () -> reader.namespace.getAsync("key")))
+                .toList();
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat(loads.stream().mapToInt(ClosedLoop::getSuccessCount).sum() / DURATION_SECONDS)
+                .isBetween(RATE / 2, RATE * 12 / 10);
+        assertThat(loads).allMatch(load -> load.getSuccessCount() > 0);
+    }
+
+    @Test
+    void timeoutNamesTheRateAndItsRemovalEndsTheDelay() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(1));
+        cluster.run(primary, Requests.transferPrimary(ScriptedClient.NAMESPACE, backups.getFirst()));
+        Namespace namespace = client.namespace.withTimeout(Duration.ofSeconds(2));
+
+        List<CompletableFuture<Long>> puts = client.startCalls(10, 1, _ -> namespace.putAsync("key", ""));
+
+        assertThatThrownBy(() -> client.await(puts.getLast())).hasMessageContaining("writes_per_second=1; retry after");
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(0));
+        client.await(
+                client.startCalls(100, 1, _ -> namespace.putAsync("key", "")).getLast());
+    }
+
+    @Test
+    void exhaustedRatesDelayNoRenewalResignationOrGrant() {
+        startCluster();
+        Leadership leadership = client.becomeLeader();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(1).setReadsPerSecond(1));
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        ScriptedClient busy = new ScriptedClient(cluster, "busy");
+        List<ClosedLoop> loads = List.of(
+                new ClosedLoop(50, () -> busy.namespace.putAsync("key", "")),
+                new ClosedLoop(50, () -> successor.namespace.getAsync("key")));
+        CompletableFuture<Leadership> grant = successor.openSession().campaignAsync(ScriptedClient.ELECTION, "");
+        cluster.runForMillis(3 * ScriptedClient.TTL_MILLIS);
+        assertThat(leadership.isLeader()).isTrue();
+
+        List<CompletableFuture<Long>> earlierPuts = client.startCalls(8, 1, _ -> client.namespace.putAsync("own", ""));
+        long startNanos = cluster.scheduler.getNowNanos();
+        var _ = leadership.resignAsync();
+        successor.await(grant);
+
+        assertThat(cluster.scheduler.getNowNanos() - startNanos).isLessThan(100 * Scheduler.MILLISECOND);
+        earlierPuts.forEach(client::await);
+        assertThat(loads).allMatch(load -> load.getSuccessCount() < 50);
+    }
+
+    @Test
+    @ExpectedFailure("The writes of one client keep their order, and the node cannot admit those that are not sent yet")
+    void resignationPassesTheUnsentWritesOfItsClient() {
+        startCluster();
+        Leadership leadership = client.becomeLeader();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(10));
+        var _ = client.startCalls(200, 5, _ -> client.namespace.putAsync("key", ""));
+
+        CompletableFuture<Void> resignation = leadership.resignAsync();
+        cluster.runForMillis(1000);
+
+        assertThat(resignation).isCompleted();
+    }
+
+    /** The two requests are those of the Go client's recipes and of the etcd API's Lock and Campaign. */
+    @Test
+    void exhaustedReadRateDelaysNoWaiterOfAnEtcdLock() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setReadsPerSecond(1));
+        ClosedLoop load = new ClosedLoop(50, () -> client.namespace.getAsync("key"));
+        cluster.runForMillis(1000);
+        // One token admits a whole batch of gets, whose debt then blocks the others.
+        int firstBatchSize = load.getSuccessCount();
+        assertThat(firstBatchSize).isLessThanOrEqualTo(GetBatch.MAX_GET_COUNT);
+        RangeRequest.Builder predecessor = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("lock/"))
+                .setRangeEnd(ByteString.copyFromUtf8("lock0"))
+                .setSortTarget(RangeRequest.SortTarget.CREATE_REVISION)
+                .setDescending(true)
+                .setMaxCreateRevision(1)
+                .setLimit(1);
+        TxnRequest.Builder txn =
+                TxnRequest.newBuilder().addSuccess(TxnOperation.newBuilder().setRange(predecessor));
+
+        List<CompletableFuture<Response>> reads = List.of(
+                client.namespace
+                        .getRaw()
+                        .call(Request.newBuilder().setRange(predecessor).build(), LEASE_PIPELINE_INDEX),
+                client.namespace
+                        .getRaw()
+                        .call(Request.newBuilder().setReadTxn(txn).build(), LEASE_PIPELINE_INDEX));
+        cluster.runForMillis(300);
+
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+        assertThat(load.getSuccessCount()).isEqualTo(firstBatchSize);
+    }
+
+    @Test
+    void watchLimitRefusesOnlyNewWatchesOfOneClient() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWatchesPerClient(2));
+        Watch first = openWatch(client);
+        openWatch(client);
+
+        assertThatThrownBy(() -> openWatch(client)).hasMessageContaining("watches_per_client=2");
+        openWatch(new ScriptedClient(cluster, "other"));
+        client.becomeLeader();
+        first.close();
+        openWatch(client);
+
+        configure(NamespaceConfiguration.newBuilder().setWatchesPerClient(1));
+        cluster.getNode(primary).kill();
+        client.put("key", "");
+        cluster.runForMillis(2000);
+        assertThat(watchResults).hasSize(3).hasOnlyElementsOfType(WatchEvent.class);
+    }
+
+    @Test
+    void sessionLimitSurvivesAFailoverAndEndsNoSession() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setSessionsPerClient(2));
+        Session first = client.openSession();
+        Leadership leadership = client.becomeLeader();
+        cluster.getNode(primary).kill();
+
+        assertThatThrownBy(client::openSession).hasMessageContaining("sessions_per_client=2");
+        new ScriptedClient(cluster, "other").openSession();
+        client.await(first.closeAsync());
+        client.openSession();
+
+        configure(NamespaceConfiguration.newBuilder().setSessionsPerClient(1));
+        cluster.runForMillis(2 * ScriptedClient.TTL_MILLIS);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    void leakedWatchesLeaveMemoryForOtherClientsWithoutAnyLimit() {
+        startCluster(new ResourceLimits(16 << 20, 1 << 24, 1 << 24, 1000));
+        Namespace leaking = client.namespace.withTimeout(Duration.ofSeconds(1));
+        CompletableFuture<Watch> lastWatch;
+        do {
+            lastWatch = client.startCalls(200, 1, _ -> leaking.watchAsync(KeyRange.prefix("leak"), 0, _ -> {}))
+                    .getLast();
+        } while (client.await(lastWatch.handle((_, failure) -> failure == null)));
+
+        ScriptedClient other = new ScriptedClient(cluster, "other");
+        for (int count = 0; count < 100; count++) {
+            openWatch(other);
+        }
+        other.put("key", "");
+        cluster.runForMillis(1000);
+        assertThat(watchResults).hasSize(100).hasOnlyElementsOfType(WatchEvent.class);
+    }
+
+    private void configure(NamespaceConfiguration.Builder change) {
+        client.await(client.namespace
+                .getRaw()
+                .execute(Command.newBuilder().setConfigure(change).build()));
+        cluster.runForMillis(100);
+    }
+
+    private Watch openWatch(ScriptedClient watcher) {
+        return watcher.await(watcher.namespace.watchAsync(KeyRange.all(), 0, new WatchListener() {
+            @Override
+            public void onEvent(WatchEvent event) {
+                watchResults.add(event);
+            }
+
+            @Override
+            public void onError(ViewstampException error) {
+                watchResults.add(error);
+            }
+        }));
+    }
+}
