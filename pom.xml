@@ -5,7 +5,7 @@
 
   <groupId>io.viewstamp</groupId>
   <artifactId>viewstamp-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
 
   <name>Viewstamp</name>

@@ -1,5 +1,5 @@
 # Build in the root of an unpacked release archive:
-#   docker build --file deploy/Dockerfile --tag viewstamp:0.4.0 .
+#   docker build --file deploy/Dockerfile --tag viewstamp:0.5.0 .
 FROM eclipse-temurin:25-jdk
 
 COPY LICENSE /opt/viewstamp/

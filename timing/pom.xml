@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.viewstamp</groupId>
     <artifactId>viewstamp-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>viewstamp-timing</artifactId>

@@ -23,7 +23,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: agent
-          image: viewstamp:0.4.0
+          image: viewstamp:0.5.0
           args: [agent, --socket, /run/viewstamp-agent/agent.sock]
           env:
             - name: VIEWSTAMP_ENDPOINTS

@@ -72,7 +72,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: viewstamp}
       containers:
         - name: viewstamp
-          image: viewstamp:0.4.0
+          image: viewstamp:0.5.0
           args:
             - server
             - --name=$(POD_NAME)

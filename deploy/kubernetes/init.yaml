@@ -17,7 +17,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: init
-          image: viewstamp:0.4.0
+          image: viewstamp:0.5.0
           args: [init]
           env:
             - name: VIEWSTAMP_ENDPOINTS

@@ -26,7 +26,7 @@
     <dependency>
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-client-shaded</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

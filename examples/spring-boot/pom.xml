@@ -41,12 +41,12 @@
     <dependency>
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-client-shaded</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-junit</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -23,16 +23,19 @@ public final class FeatureLevel {
     /** After the replacement of a namespace, leased keys wait for as long as an operator states. */
     public static final int STATED_LOCK_WAIT = 4;
 
-    /** Of release 0.3.0, the only earlier release whose nodes can run beside this one. */
-    public static final int PREVIOUS = 3;
+    /** Of release 0.3.0, the oldest release whose nodes can run beside this one. */
+    public static final int MIN_SUPPORTED = 3;
+
+    /** Of release 0.4.0. */
+    public static final int PREVIOUS = 4;
 
     /** A node of this level accepts confirm_restart, sets replaced replicas aside, and can drop uncommitted entries. */
     public static final int DISK_IDENTITY = 4;
 
-    /** A node with a group of this level cannot be downgraded, so its WAL may use a format that 0.3.0 cannot read. */
-    public static final int INHERITED_WAL_RUNS = 4;
+    /** A node with a group of this level cannot be downgraded, so its WAL may use a format that 0.4.0 cannot read. */
+    public static final int INHERITED_WAL_RUNS = 5;
 
-    public static final int CURRENT = 4;
+    public static final int CURRENT = 5;
 
     // The features of a namespace, each with the level that introduced it.
 
@@ -136,22 +139,22 @@ public final class FeatureLevel {
     public static final int MEMORY_ALLOCATIONS = 4;
 
     /** The entry of a client's first write can register that client. */
-    public static final int DEFERRED_REGISTRATIONS = 4;
+    public static final int DEFERRED_REGISTRATIONS = 5;
 
     /** A namespace has a logged {@code NamespaceConfiguration}. */
-    public static final int CONFIGURATIONS = 4;
+    public static final int CONFIGURATIONS = 5;
 
     /** An import can be a numbered sequence of changes, with deletions and sessions. */
-    public static final int SEQUENCED_IMPORTS = 4;
+    public static final int SEQUENCED_IMPORTS = 5;
 
     /** A node confirms the views of all its backups with one message. */
-    public static final int LINK_ROUNDS = 4;
+    public static final int LINK_ROUNDS = 5;
 
     private FeatureLevel() {}
 
-    /** Returns the lowest level of a node with which a node of {@code ownLevel} works: that of the previous release. */
+    /** Returns the lowest level of a node with which a node of {@code ownLevel} works. */
     public static int getMinNodeLevel(int ownLevel) {
-        return ownLevel - 1;
+        return Math.min(ownLevel - 1, MIN_SUPPORTED);
     }
 
     /** Returns the level that both ends support, given the {@code feature_level} of the other end's handshake. */

@@ -158,7 +158,7 @@ class ClientProtocolTest {
                     .setPurpose(PeerHello.Purpose.REPLICATION);
             Hello peerHello = WireConnection.CLIENT_HELLO.toBuilder()
                     .setClusterId(CLUSTER_ID)
-                    .setFeatureLevel(FeatureLevel.PREVIOUS)
+                    .setFeatureLevel(FeatureLevel.MIN_SUPPORTED)
                     .setPeer(peer)
                     .build();
             assertThat(badPeer.exchangeHello(peerHello).hasFailure()).isFalse();

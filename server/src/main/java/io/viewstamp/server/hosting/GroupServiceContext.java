@@ -173,16 +173,16 @@ final class GroupServiceContext implements ServiceContext {
     }
 
     /**
-     * Only nodes of at least the previous level acknowledge this primary. They may relay the log to an older member, which
+     * Only nodes of at least {@code MIN_SUPPORTED} acknowledge this primary. They may relay the log to an older member, which
      * stops at the entry that raises the level. Release 0.1.0 skips that entry in a namespace that is not active yet.
      */
     @Override
     public int getGuaranteedFeatureLevel(boolean isActive) {
         boolean isSafe =
                 isActive || (context.transport().getClusterFeatureLevel() > FeatureLevel.INITIAL && !mayLackGossip());
-        // A simulated node of an earlier release waits for its handshakes.
-        return isSafe && context.options().featureLevel() == FeatureLevel.CURRENT
-                ? FeatureLevel.PREVIOUS
+        // A simulated node of 0.3.0 waits for its handshakes.
+        return isSafe && context.options().featureLevel() > FeatureLevel.MIN_SUPPORTED
+                ? FeatureLevel.MIN_SUPPORTED
                 : FeatureLevel.UNKNOWN;
     }
 

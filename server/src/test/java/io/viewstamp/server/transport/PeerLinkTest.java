@@ -65,7 +65,7 @@ class PeerLinkTest {
     }
 
     private WireConnection acceptAs(String nodeName) throws IOException {
-        return acceptAs(nodeName, FeatureLevel.PREVIOUS);
+        return acceptAs(nodeName, FeatureLevel.MIN_SUPPORTED);
     }
 
     private WireConnection acceptAs(String nodeName, int featureLevel) throws IOException {

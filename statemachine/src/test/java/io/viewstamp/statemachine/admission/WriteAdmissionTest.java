@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes to a group with a full member, with and without logged allocations. */
 @ParameterizedClass
-@ValueSource(ints = {FeatureLevel.PREVIOUS, FeatureLevel.CURRENT})
+@ValueSource(ints = {FeatureLevel.MIN_SUPPORTED, FeatureLevel.CURRENT})
 class WriteAdmissionTest {
     private final TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
     private final long clientId;

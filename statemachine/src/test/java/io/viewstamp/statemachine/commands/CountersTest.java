@@ -75,7 +75,7 @@ class CountersTest {
     @Test
     void needsFeatureLevel() {
         TestGroup mixedGroup = new TestGroup(NamespaceOptions.DEFAULT);
-        mixedGroup.supportedFeatureLevel = FeatureLevel.PREVIOUS;
+        mixedGroup.supportedFeatureLevel = FeatureLevel.MIN_SUPPORTED;
         mixedGroup.execute(activate(1, 0, 0));
         assertThat(mixedGroup.getFailureCode(executeAll(increment("key", 1)))).isEqualTo(FailureCode.UNSUPPORTED);
     }

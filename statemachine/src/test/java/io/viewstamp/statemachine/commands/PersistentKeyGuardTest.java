@@ -48,7 +48,7 @@ class PersistentKeyGuardTest {
     void guardedDeletionKeepsADetachedKey(int laterDetachmentCount, boolean isDetachedBeforeUpgrade)
             throws IOException {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = isDetachedBeforeUpgrade ? FeatureLevel.PREVIOUS : FeatureLevel.CURRENT;
+        group.supportedFeatureLevel = isDetachedBeforeUpgrade ? FeatureLevel.MIN_SUPPORTED : FeatureLevel.CURRENT;
         group.execute(activate(1, 0, 0));
         long sessionId = group.openSession(60_000);
         group.execute(putEphemeral("key", "", sessionId));

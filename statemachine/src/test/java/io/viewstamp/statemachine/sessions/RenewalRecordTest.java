@@ -180,7 +180,7 @@ class RenewalRecordTest {
     @Test
     void renewalWithoutANoteBelowTheFeatureLevelIsNotShortened() {
         group = TestGroup.createActiveAtInitialLevel();
-        group.supportedFeatureLevel = FeatureLevel.PREVIOUS;
+        group.supportedFeatureLevel = FeatureLevel.MIN_SUPPORTED;
         long sessionId = openAndRenewSession();
         group.supportedFeatureLevel = FeatureLevel.CURRENT;
         group.advanceTime(TestGroup.TICK_MILLIS);

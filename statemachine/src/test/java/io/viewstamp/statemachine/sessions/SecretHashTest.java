@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SecretHashTest {
     /** A node of the previous release ignores the hash, so all members must until the level has risen. */
     @ParameterizedTest
-    @ValueSource(ints = {FeatureLevel.PREVIOUS, FeatureLevel.EXIT_REPORTS})
+    @ValueSource(ints = {FeatureLevel.MIN_SUPPORTED, FeatureLevel.EXIT_REPORTS})
     void hashIsStoredFromItsFeatureLevelAndSurvivesASnapshot(int level) {
         ByteString secret = ByteString.copyFromUtf8("secret");
         NamespaceState state = new NamespaceState();

@@ -101,7 +101,7 @@ class KeyHashingTest {
 
     @Test
     void earlierFeatureLevelRefusesTheJoin() {
-        TestFleet earlier = new TestFleet(TestGroup.createActiveAtLevel(FeatureLevel.PREVIOUS), "loads", 8);
+        TestFleet earlier = new TestFleet(TestGroup.createActiveAtLevel(FeatureLevel.MIN_SUPPORTED), "loads", 8);
 
         assertThat(earlier.getJoinFailure(createHashingJoin("a")).getMessage()).contains("level");
     }

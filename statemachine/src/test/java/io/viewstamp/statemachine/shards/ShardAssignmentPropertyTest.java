@@ -64,7 +64,8 @@ class ShardAssignmentPropertyTest {
     @MethodSource("listSeeds")
     void anySequenceOfEventsConvergesOnEqualReplicas(int seed) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
-        TestGroup group = TestGroup.createActiveAtLevel(seed % 2 == 0 ? FeatureLevel.CURRENT : FeatureLevel.PREVIOUS);
+        TestGroup group =
+                TestGroup.createActiveAtLevel(seed % 2 == 0 ? FeatureLevel.CURRENT : FeatureLevel.MIN_SUPPORTED);
         int upgradeStep = random.nextInt(600);
         List<TestFleet> fleets =
                 List.of(new TestFleet(group, "a", random.nextInt(1, 40)), new TestFleet(group, "b", 3));

@@ -162,7 +162,7 @@ class ShardDecisionTest {
 
     @Test
     void upgradeKeepsOwnersAndCompletesHandoffs() throws IOException {
-        TestFleet old = new TestFleet(TestGroup.createActiveAtLevel(FeatureLevel.PREVIOUS), "old", 24);
+        TestFleet old = new TestFleet(TestGroup.createActiveAtLevel(FeatureLevel.MIN_SUPPORTED), "old", 24);
         List<TestFleet.Member> members =
                 old.start(4, id -> old.createJoin(id).setRejoinTimeoutMillis(id.equals("w3") ? 60_000 : 0));
         old.manage(createMove(members.get(1).getShards().getFirst(), "w2", false));

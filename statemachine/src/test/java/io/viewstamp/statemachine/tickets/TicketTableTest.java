@@ -263,7 +263,7 @@ class TicketTableTest {
     @Test
     void groupWithANodeOfThePreviousReleaseGrantsNoTicket() {
         TestGroup mixedGroup = new TestGroup(NamespaceOptions.DEFAULT);
-        mixedGroup.supportedFeatureLevel = FeatureLevel.PREVIOUS;
+        mixedGroup.supportedFeatureLevel = FeatureLevel.MIN_SUPPORTED;
         mixedGroup.execute(activate(1, 0, 0));
 
         assertThat(mixedGroup.getFailureCode(createTicketRequest(delete("lock/a", ""))))

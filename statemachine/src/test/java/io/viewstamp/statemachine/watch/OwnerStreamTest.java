@@ -194,7 +194,7 @@ class OwnerStreamTest {
     @Test
     void groupOfThePreviousLevelReportsNoPosition() {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
-        group.supportedFeatureLevel = FeatureLevel.PREVIOUS;
+        group.supportedFeatureLevel = FeatureLevel.MIN_SUPPORTED;
         group.execute(Requests.activate(1, 0, 0));
         fleet = new TestFleet(group, "loads", 8);
         fleet.start(2);

@@ -615,11 +615,11 @@ public final class NodeConnection {
             fail(
                     FailureCode.HANDSHAKE_MISMATCH,
                     "protocol version is " + reply.getProtocolVersion() + ", expected " + Limits.PROTOCOL_VERSION);
-        } else if (FeatureLevel.negotiate(reply.getFeatureLevel()) < FeatureLevel.PREVIOUS) {
+        } else if (FeatureLevel.negotiate(reply.getFeatureLevel()) < FeatureLevel.MIN_SUPPORTED) {
             fail(
                     FailureCode.HANDSHAKE_MISMATCH,
                     "the node has feature_level=" + FeatureLevel.negotiate(reply.getFeatureLevel())
-                            + ", and this client needs at least " + FeatureLevel.PREVIOUS
+                            + ", and this client needs at least " + FeatureLevel.MIN_SUPPORTED
                             + "; upgrade the cluster first, or use a client of its release");
         } else if (!pool.acceptClusterId(reply.getClusterId())) {
             fail(

@@ -53,7 +53,7 @@ public final class DeadNodeRemover {
     private boolean isRemovable(Member member) {
         return catalogHost.knowsAllGroups()
                 && member.intent() != NodeIntent.REMOVED
-                && member.featureLevel() >= FeatureLevel.PREVIOUS
+                && member.featureLevel() >= FeatureLevel.MIN_SUPPORTED
                 && context.directory()
                         .isDeadFor(member.name(), context.identity().removalTimeout())
                 && context.getGroupsOf(member.name()).isEmpty();

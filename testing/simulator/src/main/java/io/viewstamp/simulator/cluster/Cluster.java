@@ -57,7 +57,7 @@ public final class Cluster {
                         this,
                         identity,
                         outdatedNodes.contains(identity.name())
-                                ? options.withFeatureLevel(FeatureLevel.PREVIOUS)
+                                ? options.withFeatureLevel(FeatureLevel.MIN_SUPPORTED)
                                 : options,
                         random.split()))
                 .toList();

@@ -96,7 +96,7 @@ class LockWaitUpgradeTest {
         cluster.run("n1", Requests.transferPrimary("_catalog", "n1"));
         cluster.getNode("n3").setFeatureLevel(FeatureLevel.CURRENT);
         breakLink(cluster, "n3", "n1");
-        assertThat(cluster.getStatus("n2").getCatalog().getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(cluster.getStatus("n2").getCatalog().getFeatureLevel()).isEqualTo(FeatureLevel.MIN_SUPPORTED);
 
         assertThat(cluster.runExpectingFailure(
                         "n2", Requests.delete("default").setTimeoutMillis(5_000), FailureCode.UNAVAILABLE))

@@ -60,7 +60,8 @@ class RecoveryPreviewTest {
 
     @Test
     void nothingIsDroppedWhileANodeWouldIgnoreTheChoice() {
-        cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.PREVIOUS));
+        cluster = ScriptedCluster.startInitialized(
+                6, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.MIN_SUPPORTED));
         cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
         cluster.getNode("n1").setFeatureLevel(FeatureLevel.CURRENT);
         cluster.getNode("n1").kill();

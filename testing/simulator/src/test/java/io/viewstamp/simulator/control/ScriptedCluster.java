@@ -115,7 +115,7 @@ public final class ScriptedCluster {
     /** Returns three initialized nodes, of which {@code previousReleaseNode} announces the previous feature level. */
     public static ScriptedCluster startWithMixedReleases(long seed, String previousReleaseNode) {
         ScriptedCluster cluster = new ScriptedCluster(3, seed);
-        cluster.getNode(previousReleaseNode).setFeatureLevel(FeatureLevel.PREVIOUS);
+        cluster.getNode(previousReleaseNode).setFeatureLevel(FeatureLevel.MIN_SUPPORTED);
         cluster.getNode(previousReleaseNode).restartEmpty();
         cluster.runForMillis(500);
         return initCluster(cluster);
@@ -132,7 +132,7 @@ public final class ScriptedCluster {
         cluster.nodes.values().forEach(ScriptedNode::kill);
         cluster.nodes.remove(ABSENT_NODE);
         for (ScriptedNode node : cluster.nodes.values()) {
-            node.setFeatureLevel(Math.max(groupLevel, FeatureLevel.PREVIOUS));
+            node.setFeatureLevel(Math.max(groupLevel, FeatureLevel.MIN_SUPPORTED));
             node.start();
         }
         cluster.runForMillis(10_000);

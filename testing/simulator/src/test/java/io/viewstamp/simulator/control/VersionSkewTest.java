@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A simulated node of feature level 2 stands for release 0.2.0. It connects to level 3, but not to the current level. */
 class VersionSkewTest {
-    private static final int UNSUPPORTED_LEVEL = FeatureLevel.PREVIOUS - 1;
+    private static final int UNSUPPORTED_LEVEL = FeatureLevel.MIN_SUPPORTED - 1;
 
     private ScriptedCluster cluster;
     private long groupId;
@@ -82,7 +82,7 @@ class VersionSkewTest {
 
         upgradeAfterFullStop("n2", "n3", "n4", "n5");
 
-        assertThat(cluster.getStatus("n2", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(cluster.getStatus("n2", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.MIN_SUPPORTED);
         restartWithLevel(FeatureLevel.CURRENT, "n1");
         cluster.waitUntilHealthy("default", "orders");
         assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
@@ -107,7 +107,7 @@ class VersionSkewTest {
     @CsvSource({"n3, n4, n4", "n3, n4, n3", "n4, n3, n4"})
     void threeReleasesReplaceNoNamespace(String previousNode, String currentNode, String primary) {
         startCluster(UNSUPPORTED_LEVEL);
-        restartWithLevel(FeatureLevel.PREVIOUS, "n2", previousNode);
+        restartWithLevel(FeatureLevel.MIN_SUPPORTED, "n2", previousNode);
         restartWithLevel(FeatureLevel.CURRENT, currentNode, "n5");
         cluster.run("n5", Requests.transferPrimary("_catalog", primary));
         cluster.runForMillis(10_000);

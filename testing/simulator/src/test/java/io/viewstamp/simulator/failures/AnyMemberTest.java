@@ -275,7 +275,7 @@ class AnyMemberTest extends ScriptedFailureTest {
 
         cluster.runForMillis(100);
         assertThat(eventRevisions).containsExactly(revision);
-        assertThat(client.await(mixed.getInfoAsync()).getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(client.await(mixed.getInfoAsync()).getFeatureLevel()).isEqualTo(FeatureLevel.MIN_SUPPORTED);
     }
 
     @Test

@@ -74,7 +74,7 @@ class DelayedSettingsChangeTest extends ScriptedFailureTest {
     /** Shows that the runs deliver a delayed command, and that the client omits the condition below its level. */
     @Test
     void resizeIsUnconditionalAtThePreviousFeatureLevel() {
-        createShardSet(FeatureLevel.PREVIOUS);
+        createShardSet(FeatureLevel.MIN_SUPPORTED);
 
         assertThat(runDelayedResizes()).contains(2 * SHARD_COUNT);
     }

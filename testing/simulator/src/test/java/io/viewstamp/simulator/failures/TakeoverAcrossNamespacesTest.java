@@ -124,7 +124,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, FeatureLevel.PREVIOUS, FeatureLevel.CURRENT})
+    @ValueSource(ints = {2, FeatureLevel.MIN_SUPPORTED, FeatureLevel.CURRENT})
     void oneProcessWinsAfterAFirstJoinWithAnEndedSession(int featureLevel) {
         startClusterWithGroupLevel(featureLevel);
         ScriptedClient other = new ScriptedClient(cluster, "other");

@@ -25,12 +25,12 @@ class UpgradeTest extends ScriptedFailureTest {
     @Test
     void levelWaitsForNodesOutsideTheGroupAndThenExcludesOutdatedOnes() {
         startMixedCluster();
-        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.MIN_SUPPORTED);
 
         restartWithLevel("n5", FeatureLevel.CURRENT);
         assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.CURRENT);
 
-        restartWithLevel("n5", FeatureLevel.PREVIOUS);
+        restartWithLevel("n5", FeatureLevel.MIN_SUPPORTED);
         for (AdminRequest.Builder request : List.of(
                 AdminRequest.newBuilder()
                         .setMoveNamespace(MoveNamespaceRequest.newBuilder()
@@ -63,7 +63,7 @@ class UpgradeTest extends ScriptedFailureTest {
                     node + " is the primary",
                     () -> !cluster.await(cluster.send("n4", transfer)).hasFailure());
             cluster.runForMillis(10_000);
-            assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
+            assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.MIN_SUPPORTED);
         }
     }
 
@@ -105,7 +105,7 @@ class UpgradeTest extends ScriptedFailureTest {
 
         cluster.run(catalogPrimary, Requests.create("orders", groupPrimary, unreachableMember, catalogPrimary));
 
-        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.MIN_SUPPORTED);
     }
 
     /** The namespace "orders" is on n1, n2 and n3. Only n5 is outdated. */
@@ -113,7 +113,7 @@ class UpgradeTest extends ScriptedFailureTest {
         cluster = ScriptedCluster.startInitialized(3, seed);
         cluster.addNode("n4", List.of("n1"));
         cluster.addNode("n5", List.of("n1"));
-        restartWithLevel("n5", FeatureLevel.PREVIOUS);
+        restartWithLevel("n5", FeatureLevel.MIN_SUPPORTED);
         cluster.run(
                 "n1",
                 AdminRequest.newBuilder()
