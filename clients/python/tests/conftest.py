@@ -1,3 +1,4 @@
+import asyncio
 import os
 import uuid
 
@@ -26,3 +27,14 @@ def client(endpoints):
 @pytest.fixture
 def namespace(client):
     return client.get_namespace("default")
+
+
+@pytest.fixture
+def run_test(endpoints):
+    """Runs a coroutine function with the namespace of an asyncio client."""
+
+    async def run_with_namespace(test):
+        async with viewstamp.aio.connect(endpoints, timeout=60) as client:
+            await test(client.get_namespace("default"))
+
+    return lambda test: asyncio.run(run_with_namespace(test))

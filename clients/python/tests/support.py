@@ -1,4 +1,6 @@
 import asyncio
+import subprocess
+import sys
 import time
 
 import viewstamp
@@ -15,6 +17,15 @@ def wait_until(condition):
 
 async def wait_until_async(condition):
     await asyncio.to_thread(wait_until, condition)
+
+
+def run_program(source, *arguments):
+    """Returns the words that the program prints. It must succeed, and log no traceback."""
+    command = [sys.executable, "-c", source, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 0, result.stderr
+    assert "Traceback" not in result.stderr and "was destroyed" not in result.stderr, result.stderr
+    return result.stdout.split()
 
 
 class RecordingListener(viewstamp.ShardListener):

@@ -9,15 +9,6 @@ import viewstamp
 from viewstamp import aio
 
 
-@pytest.fixture
-def run_test(endpoints):
-    async def run_with_namespace(test):
-        async with aio.connect(endpoints, timeout=60) as client:
-            await test(client.get_namespace("default"))
-
-    return lambda test: asyncio.run(run_with_namespace(test))
-
-
 def test_blocked_event_loop_owns_nothing_once_a_successor_does(run_test, namespace, name):
     async def test(blocked_namespace):
         session = await blocked_namespace.open_session(5)

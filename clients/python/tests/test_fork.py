@@ -1,10 +1,7 @@
 """Each program forks while it holds grants. The child leaves through all its context managers."""
 
-import subprocess
-import sys
-
 import pytest
-from support import TIMEOUT_SECONDS
+from support import run_program
 
 PRELUDE = """
 import asyncio, contextlib, os, sys, threading, viewstamp
@@ -71,8 +68,34 @@ asyncio.run(exit_child())
 
 @pytest.mark.parametrize("program", [BLOCKING, ASYNCIO], ids=["blocking", "asyncio"])
 def test_forked_child_owns_nothing_and_ends_nothing(program, endpoints, namespace, name):
-    command = [sys.executable, "-c", PRELUDE + program, endpoints, name]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-    assert result.returncode == 0, result.stderr
-    assert result.stdout.split() == ["acquired", "released"]
+    assert run_program(PRELUDE + program, endpoints, name) == ["acquired", "released"]
     assert namespace.get(name).value == b"parent"
+
+
+CHILD_OF_CALLBACK = """
+import time
+
+class SlowListener(Listener):
+    def on_released(self, shard, reason): time.sleep(0.2); super().on_released(shard, reason)
+
+class ForkingListener(viewstamp.ShardListener):
+    def on_released(self, shard, reason): pass
+    def on_acquired(self, shard, token):
+        if os.fork() == 0:
+            with viewstamp.connect(endpoints, timeout=60) as own_client:
+                session = own_client.get_namespace("default").open_session(60)
+                session.join_shard_set(name + "-child", 1, "w", SlowListener())
+                acquired.wait()
+            os._exit(0)
+        os.wait()
+        acquired.set()
+
+with viewstamp.connect(endpoints, timeout=60) as client:
+    client.get_namespace("default").open_session(60).join_shard_set(name, 1, "w", ForkingListener())
+    acquired.wait()
+"""
+
+
+def test_child_of_a_callback_waits_for_its_own_close(endpoints, namespace, name):
+    assert run_program(PRELUDE + CHILD_OF_CALLBACK, endpoints, name) == ["acquired", "released"]
+    assert namespace.get_leader(f"{name}-child/0") is None

@@ -111,13 +111,13 @@ def test_leave_is_spread_over_iterations_of_the_event_loop(endpoints, name):
             session = await client.get_namespace("default").open_session(60)
             shards = await session.join_shard_set(name, 1000, "w", RecordingListener())
             await wait_until_async(lambda: len(shards.get_owned_shards()) == 1000)
-            earlier_tasks = asyncio.all_tasks()
+            earlier_tasks = session._lease._tasks.copy()
             leave = asyncio.create_task(shards.leave())
             await asyncio.sleep(0)
             assert shards.get_owned_shards() == []
             await asyncio.sleep(0)
-            new_task_count = len(asyncio.all_tasks() - earlier_tasks)
+            new_task_count = len(session._lease._tasks - earlier_tasks)
             await leave
             return new_task_count
 
-    assert asyncio.run(count_new_tasks()) < 500
+    assert 0 < asyncio.run(count_new_tasks()) < 500

@@ -7,6 +7,7 @@ import socket
 
 from viewstamp import _proto as proto
 from viewstamp._core.nodes import logger
+from viewstamp._core.tasks import InternalTask
 
 SECRET_BYTES = 32
 
@@ -44,7 +45,7 @@ class AgentRegistrar:
         self._sessions.add(session)
         self._changed.set()
         if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._run_connections())
+            self._task = InternalTask(self._run_connections())
         return session
 
     def unregister_session(self, session: str) -> None:
@@ -73,16 +74,15 @@ class AgentRegistrar:
             # A Unix socket connects or fails at once.
             connection.connect(self._path)
             tasks = [
-                asyncio.create_task(self._read_answers(connection)),
-                asyncio.create_task(self._send_changes(connection)),
+                InternalTask(self._read_answers(connection)),
+                InternalTask(self._send_changes(connection)),
             ]
             try:
                 await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                for task in tasks:
-                    task.cancel()
-                # The event loop must forget the descriptor before it is closed.
-                await asyncio.gather(*tasks, return_exceptions=True)
+            except asyncio.CancelledError:
+                await _cancel_tasks(tasks)
+                raise
+            await _cancel_tasks(tasks)
             for task in tasks:
                 with contextlib.suppress(asyncio.CancelledError):
                     task.result()
@@ -122,6 +122,13 @@ class AgentRegistrar:
                 self._path,
                 problem,
             )
+
+
+async def _cancel_tasks(tasks: list[InternalTask[None]]) -> None:
+    """Waits for their end, because the event loop must forget a descriptor before its close."""
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def _create_hello() -> str:

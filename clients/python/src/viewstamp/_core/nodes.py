@@ -15,6 +15,7 @@ from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.connection import Connection
 from viewstamp._core.handshakes import HandshakeBackoff
+from viewstamp._core.tasks import InternalTask
 from viewstamp.errors import InvalidArgumentError, UnavailableError
 from viewstamp.tls import Tls, TlsState
 
@@ -159,7 +160,7 @@ class Node:
         ):
             self.connect_start_time = now
             self._connection = Connection(self._on_open, self._on_frame, self._on_connection_lost)
-            self._task = asyncio.create_task(self._run_connection(self._connection))
+            self._task = InternalTask(self._run_connection(self._connection))
 
     def send_request(
         self, request: proto.Request, handler: Callable[[proto.Response], None]

@@ -3,40 +3,65 @@
 import asyncio
 import inspect
 from collections.abc import Awaitable, Callable
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 from viewstamp._core import clock
 from viewstamp._core.nodes import logger
-from viewstamp.aio._lease import shard_callback_task
 
-Callback = Callable[[], Awaitable[None] | None]
+Callback = Callable[[], object]
 
 _TIME_SLICE_SECONDS = 0.005
 _MAX_POLLING_CALLBACK_COUNT = 64
+
+# Exceeds the iterations of the event loop from a loss to its release, and those of a renewal.
+_PAUSE_ITERATION_COUNT = 12
 
 
 class CallbackExecutor(Protocol):
     async def execute_callback(self, callback: Callback) -> None:
         """Calls `callback`, possibly later and on another thread, and waits for its end."""
 
+    async def execute_release(self, callback: Callback) -> None:
+        """As `execute_callback`, but never waits behind the callbacks of that method."""
+
+    def expedite_releases(self) -> None:
+        """Stops throttling the present releases, because their shards can have other owners."""
+
 
 class LoopExecutor:
     """Starts callbacks for one time slice per iteration of the event loop.
 
-    Thousands of short callbacks in one iteration would delay the renewals beyond the TTL.
+    Thousands of short callbacks in one iteration would delay the renewals beyond the TTL. After
+    a full slice or a release, only releases start for some iterations.
     """
 
     def __init__(self) -> None:
-        self._polling_slots = asyncio.Semaphore(_MAX_POLLING_CALLBACK_COUNT)
+        self._callback_slots = asyncio.Semaphore(_MAX_POLLING_CALLBACK_COUNT)
+        self._release_slots = asyncio.Semaphore(_MAX_POLLING_CALLBACK_COUNT)
         self._slice_end_time: float | None = None
+        self._remaining_pause_count = 0
+        self._resumed = asyncio.Event()
+        self._is_expedited = False
 
     async def execute_callback(self, callback: Callback) -> None:
-        async with self._polling_slots:
-            while not self._enter_slice():  # noqa: ASYNC110
-                await asyncio.sleep(0)
-        result = callback()
-        if inspect.isawaitable(result):
-            await result
+        async with self._callback_slots:
+            while self._remaining_pause_count or not self._enter_slice():
+                self._pause_callbacks(self._remaining_pause_count or _PAUSE_ITERATION_COUNT)
+                await self._resumed.wait()
+        await call_and_await(callback)
+
+    async def execute_release(self, callback: Callback) -> None:
+        self._pause_callbacks()
+        if not self._is_expedited:
+            async with self._release_slots:
+                while not (self._is_expedited or self._enter_slice()):
+                    self._pause_callbacks()
+                    await asyncio.sleep(0)
+        await call_and_await(callback)
+
+    def expedite_releases(self) -> None:
+        self._is_expedited = True
+        self._pause_callbacks()
 
     def _enter_slice(self) -> bool:
         now = clock.get_time()
@@ -48,17 +73,49 @@ class LoopExecutor:
     def _reset_slice(self) -> None:
         self._slice_end_time = None
 
+    def _pause_callbacks(self, iteration_count: int = _PAUSE_ITERATION_COUNT) -> None:
+        if not self._remaining_pause_count:
+            self._resumed.clear()
+            asyncio.get_running_loop().call_soon(self._count_iteration)
+        self._remaining_pause_count = iteration_count
 
-async def run_callback(executor: CallbackExecutor, name: str, callback: Callback) -> bool:
-    """Returns False if the callback has raised an exception, which is logged."""
-    task = asyncio.current_task()
-    shard_callback_task.set(task)
+    def _count_iteration(self) -> None:
+        self._remaining_pause_count -= 1
+        if self._remaining_pause_count:
+            asyncio.get_running_loop().call_soon(self._count_iteration)
+        else:
+            self._is_expedited = False
+            self._resumed.set()
+
+
+async def call_and_await(callback: Callback) -> None:
+    result = callback()
+    if inspect.isawaitable(result):
+        await result
+
+
+async def await_callback(name: str, execution: Awaitable[object]) -> bool:
+    """Returns False if the callback has raised an exception.
+
+    The client never cancels a callback, so a CancelledError is a failure like any other.
+    """
     try:
-        await executor.execute_callback(callback)
-    except (Exception, asyncio.CancelledError):
-        # A callback that awaits a task which it has cancelled raises CancelledError too.
-        if task is not None and task.cancelling():
-            raise
-        logger.exception("%s has failed", name)
+        await execution
+    except GeneratorExit:
+        raise
+    except BaseException as error:
+        report_failure(name, error)
         return False
     return True
+
+
+def report_failure(name: str, error: BaseException) -> None:
+    """Logs `error`. One that stops the event loop does so outside the client's own tasks."""
+
+    def raise_error() -> NoReturn:
+        raise error
+
+    if isinstance(error, SystemExit | KeyboardInterrupt):
+        asyncio.get_running_loop().call_soon(raise_error)
+    else:
+        logger.error("%s has failed", name, exc_info=error)

@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.nodes import logger
-from viewstamp.aio._executor import run_callback
 from viewstamp.aio._lease import Lease
 from viewstamp.aio._preparations import Preparation
 from viewstamp.aio._registry import ShardRegistry, Worker
@@ -121,7 +120,8 @@ class ShardHolder:
         await self._wait_for_callbacks(predecessors, options.release_timeout)
         if not self._has_failed:
             name = f"on_acquired of {self.ownership.fencing_token}"
-            is_success = await run_callback(self._executor, name, self._call_on_acquired)
+            execution = self._executor.execute_callback(self._call_on_acquired)
+            is_success = await self._lease.run_callback(name, execution)
             self._callback_start_time = None
             is_owner = self.ownership.is_leader()
             if is_success and is_owner and isinstance(self.worker.listener, GrantListener):
@@ -148,10 +148,14 @@ class ShardHolder:
             logger.warning("a callback that precedes %s still runs after %.3f s", token, seconds)
 
     async def _release_shard(self, reason: LossReason) -> None:
-        await self._acquisition
+        if not self._acquisition.done():
+            await asyncio.wait([self._acquisition])
         if self.is_started:
+            if not self.get_reported_reason(reason).is_handoff():
+                self._executor.expedite_releases()
             name = f"on_released of {self.ownership.fencing_token}"
-            await run_callback(self._executor, name, lambda: self._call_on_released(reason))
+            execution = self._executor.execute_release(lambda: self._call_on_released(reason))
+            await self._lease.run_callback(name, execution)
         self.finished.set_result(None)
 
     # The executor calls these two.

@@ -3,14 +3,16 @@
 import asyncio
 import contextvars
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.calls import UnaryCall
 from viewstamp._core.channel import Channel
-from viewstamp._core.nodes import logger
+from viewstamp._core.nodes import NodePool, logger
+from viewstamp._core.tasks import InternalTask
+from viewstamp.aio._executor import await_callback
 from viewstamp.aio._loads import LoadCursor
 from viewstamp.errors import (
     NamespaceNotFoundError,
@@ -34,16 +36,16 @@ _RENEWAL_RETRY_SECONDS = 0.05
 # Between the renewals of a session whose shard loads do not fit into one.
 _LOAD_REPORT_DELAY_SECONDS = 0.1
 
-# Holds the task of a shard's callback. Tasks that the callback creates inherit the value.
-shard_callback_task: contextvars.ContextVar[asyncio.Task[Any] | None] = contextvars.ContextVar(
-    "shard_callback_task", default=None
+# The client and the task of a shard's callback. Tasks and processes that it creates inherit them.
+_shard_callback: contextvars.ContextVar[tuple[NodePool, asyncio.Task[Any] | None] | None] = (
+    contextvars.ContextVar("shard_callback", default=None)
 )
 
 
-def is_in_shard_callback() -> bool:
-    """Returns True if a wait for the release of shards could be a wait for the caller itself."""
-    task = shard_callback_task.get()
-    return task is not None and not task.done()
+def is_in_shard_callback(pool: NodePool) -> bool:
+    """Returns True if a wait for the shards of `pool` could be a wait for the caller itself."""
+    callback_pool, task = _shard_callback.get() or (None, None)
+    return callback_pool is pool and task is not None and not task.done()
 
 
 class Lease:
@@ -102,10 +104,15 @@ class Lease:
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Keeps a reference to the task, which the event loop does not."""
-        task = asyncio.create_task(coroutine)
+        task = InternalTask(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+    async def run_callback(self, name: str, execution: Awaitable[None]) -> bool:
+        """Returns False if the shard callback fails. It must be the last wait of its task."""
+        _shard_callback.set((self.channel.pool, asyncio.current_task()))
+        return await await_callback(name, execution)
 
     async def execute_command(self, command: proto.Command) -> proto.CommandResult:
         """Executes an idempotent command without a timeout. After an error it holds no grant."""

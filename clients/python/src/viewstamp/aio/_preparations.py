@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.nodes import logger
-from viewstamp.aio._executor import run_callback
 from viewstamp.aio._lease import Lease
 from viewstamp.aio._registry import ShardRegistry, Worker
 from viewstamp.errors import NotAppliedError
@@ -53,7 +52,8 @@ class Preparation:
         if predecessors:
             await asyncio.wait(predecessors)
         name = f"on_prepare of {self._worker.shard_set}/{self._shard}"
-        is_prepared = await run_callback(self._executor, name, self._call_on_prepare)
+        execution = self._executor.execute_callback(self._call_on_prepare)
+        is_prepared = await self._lease.run_callback(name, execution)
         if self._is_ended:
             return
         report_result(_Result(shard=self._shard, id=self.id, failed=not is_prepared))
@@ -64,11 +64,13 @@ class Preparation:
             self.end()
 
     async def _finish_callbacks(self, is_acquired: bool) -> None:
-        await self._task
+        if not self._task.done():
+            await asyncio.wait([self._task])
         if self._is_started and not is_acquired:
             name = f"on_discard of {self._worker.shard_set}/{self._shard}"
             listener = self._worker.listener
-            await run_callback(self._executor, name, lambda: listener.on_discard(self._shard))
+            execution = self._executor.execute_callback(lambda: listener.on_discard(self._shard))
+            await self._lease.run_callback(name, execution)
         self.finished.set_result(None)
         if not self.settled.done():
             self.settled.set_result(None)

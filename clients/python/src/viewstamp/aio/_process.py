@@ -8,6 +8,7 @@ import time
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.nodes import NodePool, logger
+from viewstamp._core.tasks import InternalTask
 from viewstamp.aio._lease import Lease, wait_for_event
 from viewstamp.errors import NotAppliedError
 
@@ -30,7 +31,7 @@ class ProcessRecord:
         # These two serve only groups below feature level 4, which ignore the identity.
         self._start_micros = time.time_ns() // 1000
         self._has_sent_join = False
-        self._number_task = asyncio.create_task(self._request_number(lease.channel.pool))
+        self._number_task = InternalTask(self._request_number(lease.channel.pool))
 
     async def execute_join(
         self,

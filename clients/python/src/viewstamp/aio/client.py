@@ -9,6 +9,7 @@ from viewstamp._core.agent import AgentRegistrar
 from viewstamp._core.arguments import check_name, check_seconds
 from viewstamp._core.channel import Channel
 from viewstamp._core.nodes import NodePool
+from viewstamp._core.tasks import InternalTask
 from viewstamp.aio._lease import is_in_shard_callback
 from viewstamp.aio._registry import ShardRegistry
 from viewstamp.aio.namespace import Namespace
@@ -45,7 +46,7 @@ class Client:
         """Closes all sessions, which releases their shards, and then fails the pending calls."""
         if not self._pool.is_inherited():
             task = self._start_close()
-            if not is_in_shard_callback():
+            if not is_in_shard_callback(self._pool):
                 await asyncio.shield(task)
 
     async def __aenter__(self) -> Self:
@@ -56,7 +57,7 @@ class Client:
 
     def _start_close(self) -> asyncio.Task[None]:
         self._registry.is_client_closing = True
-        self._close_task = self._close_task or asyncio.create_task(self._run_close())
+        self._close_task = self._close_task or InternalTask(self._run_close())
         return self._close_task
 
     async def _run_close(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import inspect
 from collections.abc import Callable
 from typing import Self
 
@@ -9,7 +10,7 @@ from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.arguments import encode_bytes
 from viewstamp._core.calls import UnaryCall
-from viewstamp._core.nodes import logger
+from viewstamp.aio._executor import await_callback, report_failure
 from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
 from viewstamp.errors import OutcomeUnknownError
 from viewstamp.grants import FencingToken, LossReason, encode_fence
@@ -51,7 +52,10 @@ class Leadership:
         return self._loss_reason is None
 
     def on_lost(self, callback: Callable[[LossReason], object]) -> None:
-        """Runs `callback` on the event loop at the loss, or at once if that has happened."""
+        """Runs `callback` on the event loop at the loss, or at once if that has happened.
+
+        A coroutine runs as a task, for which no resignation waits.
+        """
         self._callbacks.append(callback)
         if self._lost.is_set():
             self._run_callbacks()
@@ -80,7 +84,8 @@ class Leadership:
             return
         self._lose(LossReason.RESIGNED)
         self._resign_requested.set()
-        if not is_in_shard_callback() and not await wait_for_event(self._released, self._timeout):
+        is_waiting = not is_in_shard_callback(self._lease.channel.pool)
+        if is_waiting and not await wait_for_event(self._released, self._timeout):
             raise OutcomeUnknownError(
                 f"the resignation of {self.fencing_token} is unconfirmed after "
                 f"{self._timeout} s: {self._lease.channel.describe_problem()}"
@@ -103,7 +108,11 @@ class Leadership:
     def _run_callbacks(self) -> None:
         callbacks, self._callbacks = self._callbacks, []
         for callback in callbacks:
+            name = f"on_lost of {self.fencing_token}"
             try:
-                callback(self._loss_reason or LossReason.SESSION_ENDED)
-            except Exception:
-                logger.exception("a callback of %s has failed", self.fencing_token)
+                result = callback(self._loss_reason or LossReason.SESSION_ENDED)
+            except BaseException as error:
+                report_failure(name, error)
+            else:
+                if inspect.isawaitable(result):
+                    self._lease.start_task(await_callback(name, result))

@@ -8,7 +8,6 @@ from itertools import islice
 from typing import Self
 
 from viewstamp import _proto as proto
-from viewstamp.aio._executor import run_callback
 from viewstamp.aio._holders import ShardHolder
 from viewstamp.aio._lease import Lease, is_in_shard_callback, wait_for_event
 from viewstamp.aio._loads import check_load
@@ -22,6 +21,8 @@ from viewstamp.shards import ShardListener, ShardOptions
 
 # Thousands of grants or releases in one iteration of the event loop would delay the renewals.
 _GRANTS_PER_ITERATION = 64
+# Applies once the shards can have other owners.
+_EXPEDITED_RELEASES_PER_ITERATION = 1024
 
 _DEFAULT_LEAVE_TIMEOUT_SECONDS = 20
 
@@ -120,7 +121,7 @@ class ShardMembership:
         if self._lease.channel.pool.is_inherited():
             return
         self._start_leave(LossReason.RESIGNED, waits_for_successors=not self._has_failed)
-        if not is_in_shard_callback():
+        if not is_in_shard_callback(self._lease.channel.pool):
             await self._wait_until_stopped()
             if not await wait_for_event(self._left, self._timeout):
                 raise self._create_timeout_error("leave")
@@ -192,9 +193,8 @@ class ShardMembership:
         del lease.loss_listeners[self._on_loss]
         lease.recovery_listeners.discard(self._schedule_delivery)
         if self._is_replaced:
-            await run_callback(
-                self._registry.executor, "on_replaced", self._worker.listener.on_replaced
-            )
+            execution = self._registry.executor.execute_callback(self._worker.listener.on_replaced)
+            await lease.run_callback("on_replaced", execution)
 
     async def _join_set(self) -> None:
         self._lease.check_open()
@@ -251,6 +251,8 @@ class ShardMembership:
                 self._leave_timer.cancel()
 
     def _on_loss(self, reason: LossReason) -> None:
+        if self._stop_tasks and not reason.is_handoff():
+            self._registry.executor.expedite_releases()
         if self._lease.stop_reason is not None:
             self._start_leave(reason)
 
@@ -360,7 +362,10 @@ class ShardMembership:
 
     async def _start_releases(self) -> None:
         while True:
-            for _ in range(min(len(self._lost_holders), _GRANTS_PER_ITERATION)):
+            holder, reason = self._lost_holders[0]
+            is_handoff = holder.get_reported_reason(reason).is_handoff()
+            batch_size = _GRANTS_PER_ITERATION if is_handoff else _EXPEDITED_RELEASES_PER_ITERATION
+            for _ in range(min(len(self._lost_holders), batch_size)):
                 holder, reason = self._lost_holders.popleft()
                 stop_task = self._lease.start_task(holder.stop_work(reason))
                 self._add_stop_task(stop_task)
@@ -369,7 +374,7 @@ class ShardMembership:
                 return
             await asyncio.sleep(0)
             # An empty callback waits behind the earlier ones, which bounds the number of tasks.
-            await self._registry.executor.execute_callback(lambda: None)
+            await self._registry.executor.execute_release(lambda: None)
 
     def _add_stop_task(self, task: asyncio.Task[object]) -> None:
         self._stop_tasks.add(task)

@@ -136,7 +136,7 @@ class Session:
         """
         if not self._lease.channel.pool.is_inherited():
             task = self._start_close()
-            if not is_in_shard_callback():
+            if not is_in_shard_callback(self._lease.channel.pool):
                 await asyncio.shield(task)
 
     async def __aenter__(self) -> Self:

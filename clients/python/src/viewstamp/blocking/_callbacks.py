@@ -1,4 +1,4 @@
-"""The threads that run the shard callbacks of a blocking client."""
+"""The threads that run the callbacks of a blocking client."""
 
 import asyncio
 import concurrent.futures
@@ -7,6 +7,7 @@ import queue
 import threading
 from collections.abc import Callable
 
+from viewstamp._core.nodes import logger
 from viewstamp.aio._executor import Callback
 
 _CHECK_INTERVAL_SECONDS = 0.01
@@ -17,21 +18,48 @@ _IDLE_TIMEOUT_SECONDS = 10
 _NORMAL_DELAY_SECONDS = 0.002
 
 
+class ThreadExecutor:
+    """Gives the releases threads of their own, which no other callback can occupy."""
+
+    def __init__(self) -> None:
+        self.callbacks = CallbackPool()
+        self.releases = CallbackPool()
+
+    async def execute_callback(self, callback: Callback) -> None:
+        await self.callbacks.execute_callback(callback)
+
+    async def execute_release(self, callback: Callback) -> None:
+        await self.releases.execute_callback(callback)
+
+    def expedite_releases(self) -> None:
+        self.releases.expedite_growth()
+
+    def close(self) -> None:
+        self.callbacks.close()
+        self.releases.close()
+
+
 class CallbackPool:
     """Adds threads while callbacks wait, so that one that blocks delays no other for long.
 
     Each thread that computes adds about 5 ms to the event loop's waits for the interpreter lock,
     and so to each step of a renewal. The growth therefore slows with the square of that delay.
+
+    One thread lasts until `close`, because a process at its thread limit or its exit starts none.
     """
 
     def __init__(self) -> None:
-        self._queue: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        # None ends a thread.
+        self._queue: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._threads: set[threading.Thread] = set()
         # A moving average of how late the checks run.
         self._delay_seconds = 0.0
         # The fraction of a thread that earlier checks have allowed.
         self._thread_credit = 0.0
+        self._is_expedited = False
+        self._has_start_failed = False
         self._timer: asyncio.TimerHandle | None = None
+        self._start_thread(idle_timeout=None)
 
     async def execute_callback(self, callback: Callback) -> None:
         future: concurrent.futures.Future[None] = concurrent.futures.Future()
@@ -49,10 +77,31 @@ class CallbackPool:
                 future.set_exception(error)
 
         self._queue.put(run_in_context)
-        if not self._threads:
-            self._start_thread()
         self._schedule_check()
         await asyncio.wrap_future(future)
+
+    def start_callback(self, name: str, callback: Callback) -> None:
+        """Adds a thread for `callback`, which runs even if the event loop stops next."""
+
+        def run_and_log() -> None:
+            try:
+                callback()
+            except BaseException:
+                logger.exception("%s has failed", name)
+
+        self._queue.put(run_and_log)
+        self._add_threads(1)
+        self._schedule_check()
+
+    def expedite_growth(self) -> None:
+        """Ignores the delay of the event loop until no callback waits."""
+        self._is_expedited = True
+        self._schedule_check()
+
+    def close(self) -> None:
+        """Ends the threads after the queued callbacks."""
+        for _ in range(len(self._threads)):
+            self._queue.put(None)
 
     def _schedule_check(self) -> None:
         if self._timer is None:
@@ -66,21 +115,36 @@ class CallbackPool:
         self._delay_seconds = (self._delay_seconds + delay_seconds) / 2
         if queued_count := self._queue.qsize():
             slowdown = max(1, self._delay_seconds / _NORMAL_DELAY_SECONDS) ** 2
-            allowed_count, self._thread_credit = divmod(
-                self._thread_credit + _MAX_NEW_THREADS_PER_CHECK / slowdown, 1
-            )
-            for _ in range(min(queued_count, int(allowed_count), max(1, len(self._threads)))):
-                self._start_thread()
+            credit = _MAX_NEW_THREADS_PER_CHECK / (1 if self._is_expedited else slowdown)
+            allowed_count, self._thread_credit = divmod(self._thread_credit + credit, 1)
+            self._add_threads(min(queued_count, int(allowed_count), len(self._threads)))
             self._schedule_check()
+        else:
+            self._is_expedited = False
 
-    def _start_thread(self) -> None:
-        thread = threading.Thread(target=self._run_thread, name="viewstamp-callback", daemon=True)
-        self._threads.add(thread)
-        thread.start()
-
-    def _run_thread(self) -> None:
+    def _add_threads(self, count: int) -> None:
+        """After a failure, the existing threads take the callbacks, and the next check retries."""
         try:
-            while True:
-                self._queue.get(timeout=_IDLE_TIMEOUT_SECONDS)()
+            for _ in range(count):
+                self._start_thread(_IDLE_TIMEOUT_SECONDS)
+                self._has_start_failed = False
+        except RuntimeError as error:
+            if not self._has_start_failed:
+                logger.warning("callbacks share thread_count=%d: %s", len(self._threads), error)
+            self._has_start_failed = True
+
+    def _start_thread(self, idle_timeout: float | None) -> None:
+        thread = threading.Thread(
+            target=self._run_thread, args=[idle_timeout], name="viewstamp-callback", daemon=True
+        )
+        thread.start()
+        self._threads.add(thread)
+
+    def _run_thread(self, idle_timeout: float | None) -> None:
+        try:
+            while (callback := self._queue.get(timeout=idle_timeout)) is not None:
+                callback()
+                # An idle thread must not retain the callback's shard.
+                del callback
         except queue.Empty:
             self._threads.discard(threading.current_thread())

@@ -1,7 +1,6 @@
 """The thread that runs a blocking client's event loop."""
 
 import asyncio
-import concurrent.futures
 import contextlib
 import os
 import queue
@@ -10,9 +9,12 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from viewstamp._core.nodes import check_process
+from viewstamp.aio._executor import call_and_await
+from viewstamp.blocking._callbacks import ThreadExecutor
 from viewstamp.errors import UnavailableError
 
 T = TypeVar("T")
+W = TypeVar("W")
 
 
 class LoopRunner:
@@ -22,6 +24,7 @@ class LoopRunner:
     """
 
     def __init__(self) -> None:
+        self.executor = ThreadExecutor()
         self._pid = os.getpid()
         self._loop = asyncio.new_event_loop()
         # One queue per waiting caller, which gets an item at its result or at the loop's end.
@@ -46,40 +49,54 @@ class LoopRunner:
         then gets a result that it has already produced.
         """
         check_process(self._pid)
-        future: concurrent.futures.Future[T] = concurrent.futures.Future()
+        # These are lists, because an interrupted method of a Future could keep its lock.
+        results: list[T] = []
+        errors: list[Exception] = []
         tasks: list[asyncio.Task[None]] = []
         wakeup: queue.SimpleQueue[None] = queue.SimpleQueue()
 
         async def run_function() -> None:
             try:
-                future.set_result(await function())
+                results.append(await function())
             except Exception as error:
-                future.set_exception(error)
+                errors.append(error)
             finally:
                 wakeup.put(None)
 
         async def abandon_call() -> None:
-            if not future.done():
-                for task in tasks:
-                    task.cancel()
-            elif discard is not None and future.exception() is None:
-                pending = discard(future.result())
-                if pending is not None:
-                    await pending
+            self._wakeups.discard(wakeup)
+            for task in tasks:
+                task.cancel()
+            if results and discard is not None:
+                await call_and_await(lambda: discard(results[0]))
 
         try:
             self._wakeups.add(wakeup)
             if not self._is_stopped:
                 self._submit(lambda: tasks.append(self._loop.create_task(run_function())))
                 wakeup.get()
+            self._wakeups.discard(wakeup)
+            if results:
+                return results[0]
         except BaseException:
             self._submit(lambda: self._loop.create_task(abandon_call()))
             raise
-        finally:
-            self._wakeups.discard(wakeup)
-        if not future.done():
-            raise UnavailableError("the client is closed")
-        return future.result()
+        raise errors.pop() if errors else UnavailableError("the client is closed")
+
+    def open_resource(
+        self,
+        function: Callable[[], Awaitable[T]],
+        wrap: Callable[["LoopRunner", T], W],
+        discard: Callable[[T], Awaitable[object] | None],
+    ) -> W:
+        """As `run`, and calls `wrap` on the loop, where no signal handler can interrupt it."""
+        resources: list[T] = []
+
+        async def open_and_wrap() -> W:
+            resources.append(await function())
+            return wrap(self, resources[0])
+
+        return self.run(open_and_wrap, lambda _: discard(resources[0]))
 
     def call(self, function: Callable[[], T]) -> T:
         """Runs a function that does not block on the loop, and returns its result."""
@@ -111,5 +128,6 @@ class LoopRunner:
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._stop_requested.wait())
+        self.executor.close()
         for wakeup in self._wakeups.copy():
             wakeup.put(None)

@@ -9,7 +9,6 @@ from typing import Self
 from viewstamp import aio
 from viewstamp.aio.session import DEFAULT_SHARD_OPTIONS
 from viewstamp.aio.worker import WorkerRunner
-from viewstamp.blocking._callbacks import CallbackPool
 from viewstamp.blocking._runner import LoopRunner
 from viewstamp.blocking.session import Session
 from viewstamp.blocking.streams import LeaderObservation, ShardSetObservation, Watch
@@ -71,14 +70,14 @@ class Namespace:
         return self._runner.run(lambda: self._delegate.commit(transaction))
 
     def watch(self, keys: str | bytes | KeyRange, start_revision: int = 0) -> Watch:
-        watch = self._runner.run(
-            lambda: self._delegate.watch(keys, start_revision), aio.Watch.close
+        return self._runner.open_resource(
+            lambda: self._delegate.watch(keys, start_revision), Watch, aio.Watch.close
         )
-        return Watch(self._runner, watch)
 
     def open_session(self, ttl: float) -> Session:
-        session = self._runner.run(lambda: self._delegate.open_session(ttl), aio.Session.close)
-        return Session(self._runner, session)
+        return self._runner.open_resource(
+            lambda: self._delegate.open_session(ttl), Session, aio.Session.close
+        )
 
     def run_worker(
         self,
@@ -112,24 +111,26 @@ class Namespace:
         return self._runner.run(lambda: self._delegate.get_leader(election))
 
     def observe_leader(self, election: str) -> LeaderObservation:
-        observation = self._runner.run(
-            lambda: self._delegate.observe_leader(election), aio.LeaderObservation.close
+        return self._runner.open_resource(
+            lambda: self._delegate.observe_leader(election),
+            LeaderObservation,
+            aio.LeaderObservation.close,
         )
-        return LeaderObservation(self._runner, observation)
 
     def observe_shard_set(self, shard_set: str) -> ShardSetObservation:
-        observation = self._runner.run(
-            lambda: self._delegate.observe_shard_set(shard_set), aio.ShardSetObservation.close
+        return self._runner.open_resource(
+            lambda: self._delegate.observe_shard_set(shard_set),
+            ShardSetObservation,
+            aio.ShardSetObservation.close,
         )
-        return ShardSetObservation(self._runner, observation)
 
 
 class Client:
     """The blocking form of `viewstamp.aio.Client`. Share one between all threads of a process."""
 
     def __init__(self, delegate: aio.Client) -> None:
-        delegate._registry.executor = CallbackPool()
         self._runner = LoopRunner()
+        delegate._registry.executor = self._runner.executor
         self._delegate = delegate
 
     def get_namespace(self, name: str) -> Namespace:

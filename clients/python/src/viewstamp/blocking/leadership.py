@@ -1,12 +1,13 @@
 """A grant of the blocking client."""
 
-import threading
+import inspect
 from collections.abc import Callable
 from typing import Self
 
 from viewstamp import aio
 from viewstamp.aio._lease import wait_for_event
 from viewstamp.blocking._runner import LoopRunner
+from viewstamp.errors import InvalidArgumentError, UnavailableError
 from viewstamp.grants import FencingToken, LossReason
 
 
@@ -29,12 +30,21 @@ class Leadership:
         return self._delegate.is_leader()
 
     def on_lost(self, callback: Callable[[LossReason], object]) -> None:
-        """Runs `callback` on a new thread at the loss, or at once if that has happened."""
+        """Runs `callback` on another thread at the loss, or at once if that has happened.
 
-        def start_thread(reason: LossReason) -> None:
-            threading.Thread(target=callback, args=[reason], daemon=True).start()
+        After the close of the client it runs on the calling thread.
+        """
+        if inspect.iscoroutinefunction(callback):
+            raise InvalidArgumentError(f"callback={callback!r} is a coroutine; use viewstamp.aio")
 
-        self._runner.call(lambda: self._delegate.on_lost(start_thread))
+        def start_callback(reason: LossReason) -> None:
+            name = f"on_lost of {self.fencing_token}"
+            self._runner.executor.releases.start_callback(name, lambda: callback(reason))
+
+        try:
+            self._runner.call(lambda: self._delegate.on_lost(start_callback))
+        except UnavailableError:
+            callback(self._delegate._loss_reason or LossReason.SESSION_ENDED)
 
     def wait_until_lost(self, timeout: float | None = None) -> LossReason | None:
         """Returns None if the grant is still valid after `timeout` seconds."""

@@ -39,19 +39,18 @@ class Session:
 
     def campaign(self, election: str, value: str | bytes = b"") -> Leadership:
         """Waits until this session leads. An interruption of the wait withdraws the candidacy."""
-        leadership = self._runner.run(
-            lambda: self._delegate.campaign(election, value), aio.Leadership.resign
+        return self._runner.open_resource(
+            lambda: self._delegate.campaign(election, value), Leadership, aio.Leadership.resign
         )
-        return Leadership(self._runner, leadership)
 
     def try_campaign(
         self, election: str, value: str | bytes = b"", *, timeout: float
     ) -> Leadership | None:
-        leadership = self._runner.run(
+        return self._runner.open_resource(
             lambda: self._delegate.try_campaign(election, value, timeout=timeout),
+            lambda runner, result: Leadership(runner, result) if result else None,
             lambda result: result.resign() if result else None,
         )
-        return Leadership(self._runner, leadership) if leadership else None
 
     def join_shard_set(
         self,
@@ -64,13 +63,13 @@ class Session:
         names = ("on_acquired", "on_released", "on_prepare", "on_discard", "on_replaced")
         if any(inspect.iscoroutinefunction(getattr(listener, name, None)) for name in names):
             raise InvalidArgumentError(f"listener={listener!r} has coroutines; use viewstamp.aio")
-        membership = self._runner.run(
+        return self._runner.open_resource(
             lambda: self._delegate.join_shard_set(
                 shard_set, shard_count, worker_name, listener, options
             ),
+            ShardMembership,
             aio.ShardMembership.leave,
         )
-        return ShardMembership(self._runner, membership)
 
     def close(self) -> None:
         self._runner.run_unless_stopped(self._delegate.close)

@@ -1,5 +1,6 @@
 """Watches and observations as blocking iterators."""
 
+from collections import deque
 from typing import Generic, Self, TypeVar
 
 from viewstamp import aio
@@ -18,6 +19,8 @@ class Subscription(Generic[T]):
     def __init__(self, runner: LoopRunner, delegate: streams.Subscription[T]) -> None:
         self._runner = runner
         self._delegate = delegate
+        # An item stays here until a reader returns it, so an interrupted wait loses none.
+        self._items: deque[T] = deque()
 
     def close(self) -> None:
         self._runner.run_unless_stopped(self._delegate.__aexit__)
@@ -32,10 +35,22 @@ class Subscription(Generic[T]):
         return self
 
     def __next__(self) -> T:
-        try:
-            return self._runner.run(self._delegate.__anext__)
-        except StopAsyncIteration:
-            raise StopIteration from None
+        while True:
+            try:
+                self._runner.run(self._fetch_item)
+            except StopAsyncIteration:
+                raise StopIteration from None
+            try:
+                # Signal handlers run after each call, but not after a step of an iterator.
+                for item in map(deque.popleft, [self._items]):
+                    return item
+            except IndexError:
+                # Another reader has taken the item.
+                pass
+
+    async def _fetch_item(self) -> None:
+        if not self._items or self._delegate._is_closed:
+            self._items.append(await anext(self._delegate))
 
 
 class Watch(Subscription[WatchEvent]):

@@ -1,0 +1,225 @@
+"""No cancellation, failure, other callback or thread limit delays or skips a release."""
+
+import asyncio
+import threading
+import time
+
+import pytest
+from support import TIMEOUT_SECONDS, RecordingListener, run_program, wait_until, wait_until_async
+
+import viewstamp
+from viewstamp import LossReason
+from viewstamp._core import clock
+from viewstamp.blocking import _callbacks
+
+EXITING_PROGRAM = """
+import asyncio, sys, viewstamp
+endpoints, name, mode = sys.argv[1:]
+
+async def main():
+    acquired = asyncio.Event()
+
+    class Listener(viewstamp.ShardListener):
+        def on_acquired(self, shard, token):
+            acquired.set()
+            if mode == "callback":
+                sys.exit()
+
+        async def on_released(self, shard, reason):
+            # A handoff lasts until the next renewal.
+            deadline = session._lease.deadline
+            while session._lease.deadline == deadline:
+                await asyncio.sleep(0.01)
+            print(reason.value)
+
+    client = viewstamp.aio.connect(endpoints, timeout=60, agent_socket=name)
+    session = await client.get_namespace("default").open_session(6)
+    await session.campaign(name + "-election")
+    if mode == "unclosed":
+        await session.join_shard_set(name, 1, "w", Listener())
+        await acquired.wait()
+        return
+    async with client:
+        await session.join_shard_set(name, 1, "w", Listener())
+        await acquired.wait()
+        if mode == "handler":
+            asyncio.get_running_loop().call_soon(sys.exit)
+        await asyncio.Event().wait()
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("mode", ["handler", "callback"])
+def test_exit_of_asyncio_run_hands_the_shards_over(endpoints, namespace, name, mode):
+    assert run_program(EXITING_PROGRAM, endpoints, name, mode) == ["resigned"]
+    assert namespace.get_leader(f"{name}/0") is None
+
+
+def test_exit_without_a_close_neither_waits_nor_logs_errors(endpoints, name):
+    assert run_program(EXITING_PROGRAM, endpoints, name, "unclosed") == []
+
+
+def test_deadline_is_reported_after_all_tasks_were_cancelled(run_test, name, monkeypatch):
+    async def test(namespace):
+        session, listener = await namespace.open_session(60), RecordingListener()
+        await session.join_shard_set(name, 1, "w", listener)
+        await wait_until_async(lambda: listener.events)
+        for task in asyncio.all_tasks() - {asyncio.current_task()}:
+            task.cancel()
+        get_time = clock.get_time
+        monkeypatch.setattr(clock, "get_time", lambda: get_time() + 60)
+        await wait_until_async(lambda: len(listener.events) > 1)
+        assert listener.events[1] == (0, "deadline_passed")
+
+    run_test(test)
+
+
+def test_failure_in_a_task_group_is_a_failure_of_the_callback(run_test, name):
+    async def raise_error():
+        raise ValueError("expected")
+
+    async def fail_in_task_group():
+        async with asyncio.TaskGroup() as group:
+            group.create_task(raise_error())
+
+    class Listener(RecordingListener):
+        async def on_acquired(self, shard, token):
+            super().on_acquired(shard, token)
+            await fail_in_task_group()
+
+        async def on_released(self, shard, reason):
+            super().on_released(shard, reason)
+            await fail_in_task_group()
+
+    async def test(namespace):
+        listener = Listener()
+        await (await namespace.open_session(60)).join_shard_set(name, 1, "w", listener)
+        await wait_until_async(lambda: len(listener.events) >= 3)
+        assert listener.events[:3] == [(0, "acquired"), (0, "resigned"), (0, "acquired")]
+
+    run_test(test)
+
+
+def test_release_overtakes_the_callbacks_that_wait_for_the_event_loop(run_test, name):
+    class SlowListener(RecordingListener):
+        def on_acquired(self, shard, token):
+            super().on_acquired(shard, token)
+            time.sleep(0.01)
+
+    slow_listener, counts = SlowListener(), []
+
+    class Listener(RecordingListener):
+        def on_released(self, shard, reason):
+            counts.append(len(slow_listener.events))
+
+    async def test(namespace):
+        session = await namespace.open_session(60)
+        membership = await session.join_shard_set(name, 1, "w", Listener())
+        await wait_until_async(lambda: membership.is_owner(0))
+        await session.join_shard_set(f"{name}-slow", 200, "w", slow_listener)
+        while len(slow_listener.events) < 5:  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        counts.append(len(slow_listener.events))
+        await membership.leave()
+        assert counts[1] - counts[0] <= 1
+
+    run_test(test)
+
+
+@pytest.fixture
+def limit_threads(monkeypatch):
+    def refuse_start(_thread):
+        raise RuntimeError("can't start new thread")
+
+    return lambda: monkeypatch.setattr(threading.Thread, "start", refuse_start)
+
+
+def test_release_needs_no_new_thread_while_other_callbacks_block(namespace, name, limit_threads):
+    unblocked, reasons = threading.Event(), []
+
+    class BlockingListener(RecordingListener):
+        def on_acquired(self, shard, token):
+            super().on_acquired(shard, token)
+            unblocked.wait(2 * TIMEOUT_SECONDS)
+
+    session = namespace.open_session(60)
+    listener, blocking_listener = RecordingListener(), BlockingListener()
+    session.join_shard_set(name, 4, "w", listener)
+    session.campaign(name).on_lost(reasons.append)
+    wait_until(lambda: len(listener.events) == 4)
+    limit_threads()
+    try:
+        session.join_shard_set(f"{name}-blocking", 20, "w", blocking_listener)
+        wait_until(lambda: blocking_listener.events)
+        namespace.revoke_session(session.id)
+        wait_until(lambda: len(listener.events) == 8 and reasons)
+    finally:
+        unblocked.set()
+    assert sorted(listener.events[4:]) == [(shard, "session_ended") for shard in range(4)]
+
+
+def test_pool_grows_again_after_a_failed_thread_start(
+    namespace, name, limit_threads, monkeypatch, caplog
+):
+    barrier = threading.Barrier(4, timeout=TIMEOUT_SECONDS)
+
+    class Listener(RecordingListener):
+        def on_acquired(self, shard, token):
+            barrier.wait()
+            super().on_acquired(shard, token)
+
+    listener = Listener()
+    limit_threads()
+    namespace.open_session(60).join_shard_set(name, 4, "w", listener)
+    wait_until(lambda: "can't start new thread" in caplog.text)
+    monkeypatch.undo()
+    wait_until(lambda: len(listener.events) == 4)
+    assert sorted(listener.events) == [(shard, "acquired") for shard in range(4)]
+
+
+def test_releases_after_a_loss_get_threads_while_the_event_loop_is_late(
+    namespace, name, monkeypatch
+):
+    barrier, released_shards = threading.Barrier(20, timeout=TIMEOUT_SECONDS), []
+
+    class Listener(RecordingListener):
+        def on_released(self, shard, reason):
+            barrier.wait()
+            released_shards.append(shard)
+
+    session, listener = namespace.open_session(60), Listener()
+    session.join_shard_set(name, 20, "w", listener)
+    wait_until(lambda: len(listener.events) == 20)
+    monkeypatch.setattr(_callbacks, "_NORMAL_DELAY_SECONDS", 1e-12)
+    namespace.revoke_session(session.id)
+    wait_until(lambda: len(released_shards) == 20)
+
+
+def test_on_lost_runs_a_coroutine_after_a_callback_that_has_failed(run_test, name):
+    async def test(namespace):
+        reasons = []
+
+        def cancel_callback(reason):
+            raise asyncio.CancelledError
+
+        async def stop_work(reason):
+            await asyncio.sleep(0)
+            reasons.append(reason)
+
+        leadership = await (await namespace.open_session(60)).campaign(name)
+        leadership.on_lost(cancel_callback)
+        leadership.on_lost(stop_work)
+        await leadership.resign()
+        await wait_until_async(lambda: reasons == [LossReason.RESIGNED])
+
+    run_test(test)
+
+
+def test_blocking_on_lost_refuses_a_coroutine_and_runs_after_the_close(client, namespace, name):
+    leadership, reasons = namespace.open_session(60).campaign(name), []
+    with pytest.raises(viewstamp.InvalidArgumentError, match=r"viewstamp\.aio"):
+        leadership.on_lost(asyncio.sleep)
+    client.close()
+    leadership.on_lost(reasons.append)
+    wait_until(lambda: reasons == [LossReason.RESIGNED])
