@@ -6,6 +6,7 @@ import type { Pool } from "./core/pool.js";
 import { Namespace } from "./namespace.js";
 import type { ProcessRecord } from "./process-record.js";
 import type { Session } from "./session.js";
+import { CallbackScheduler } from "./time-slices.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 
@@ -24,6 +25,8 @@ export class Client {
   readonly registrar: AgentRegistrar | undefined;
   /** @internal */
   readonly callbackOrder = new CallbackOrder();
+  /** @internal */
+  readonly scheduler = new CallbackScheduler();
   /** @internal */
   readonly sessions = new Set<Session>();
   /** @internal By instance id. */

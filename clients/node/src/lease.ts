@@ -33,10 +33,12 @@ export class ValidityPeriod {
   readonly grants = new Set<Leadership>();
   /** A time of `leaseClock`. */
   deadline: number;
+  readonly #onEnd: (() => void) | undefined;
   #endReason: LossReason | undefined;
 
-  constructor(deadline: number) {
+  constructor(deadline: number, onEnd?: () => void) {
     this.deadline = deadline;
+    this.#onEnd = onEnd;
   }
 
   /** Reads the clock, and ends the period at its deadline. Returns undefined while the period lasts. */
@@ -51,6 +53,7 @@ export class ValidityPeriod {
 
   #endGrants(reason: LossReason): void {
     this.#endReason = reason;
+    this.#onEnd?.();
     for (const grant of this.grants) grant.lose(reason);
   }
 }
@@ -85,7 +88,7 @@ export class Lease {
     this.ttlMs = Number(info.ttlMillis);
     this.driftMarginMs = this.ttlMs / 10;
     this.signal = this.#controller.signal;
-    this.period = new ValidityPeriod(sendTime + this.ttlMs - this.driftMarginMs);
+    this.period = this.#createPeriod(sendTime + this.ttlMs - this.driftMarginMs);
     this.#openingTime = sendTime;
   }
 
@@ -168,6 +171,11 @@ export class Lease {
     throw createError(FailureCode.OUTCOME_UNKNOWN, message);
   }
 
+  /** Its end turns the handoffs that wait for a time slice into losses. */
+  #createPeriod(deadline: number): ValidityPeriod {
+    return new ValidityPeriod(deadline, () => this.client.scheduler.expediteReleases());
+  }
+
   /** Ends the grants at the deadline, also if the application does not check them. */
   async #watchDeadline(): Promise<void> {
     while (await this.#sleepUntil(this.period.deadline)) {
@@ -206,7 +214,7 @@ export class Lease {
     if (!this.period.getEndReason()) {
       this.period.deadline = deadline;
     } else if (this.#acceptsGrants) {
-      this.period = new ValidityPeriod(deadline);
+      this.period = this.#createPeriod(deadline);
       this.#changed.notify();
       this.onNewPeriod?.();
     }

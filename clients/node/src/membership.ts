@@ -131,20 +131,24 @@ export class ShardMembership {
 
   /**
    * @internal Ends all preparations. After `leaveTimeoutMs` it ends the grants that the set has not asked for, with
-   * `reason`, which is `release_requested` after a replacement. Only the first call has an effect.
+   * `reason`, which is `release_requested` after a replacement. A later call can only end that wait, with 0.
    */
   startLeave(reason: LossReason = "resigned", leaveTimeoutMs = this.settings.leaveTimeoutMs): void {
-    if (this.isLeaving) return;
+    const endGrants = (): void => {
+      for (const holder of this.holders.values()) holder.ownership.lose(reason);
+    };
+    if (this.isLeaving) {
+      if (leaveTimeoutMs === 0) endGrants();
+      return;
+    }
     this.isLeaving = true;
     this.#isReplaced = reason === "release_requested";
-    if (this.holders.size > 0 && !this.#isReplaced) {
+    // A close of the session can overtake the leave, so a failure is always reported here too.
+    if ((this.holders.size > 0 || this.#hasFailed) && !this.#isReplaced) {
       // This precedes the resignations, so that no shard returns to this member.
       this.#leaveStart = this.lease.runRelease({ case: "startLeavingShardSet", value: this.#createLeaveRequest() });
     }
     this.receiver.endPreparations();
-    const endGrants = (): void => {
-      for (const holder of this.holders.values()) holder.ownership.lose(reason);
-    };
     const timer = leaveTimeoutMs > 0 ? setTimeout(endGrants, leaveTimeoutMs) : undefined;
     if (!timer) endGrants();
     if (this.#runningCount === 0) this.#idle.set();

@@ -14,6 +14,7 @@ export class Preparation {
   readonly #controller = new AbortController();
   readonly #ended = new Latch();
   readonly #startTime = getTime();
+  #start: Latch | undefined;
   #isAcquired = false;
 
   constructor(membership: ShardMembership, shard: number, id: bigint) {
@@ -41,17 +42,23 @@ export class Preparation {
     if (this.hasEnded()) return;
     this.#isAcquired = isAcquired;
     this.#ended.set();
+    this.#start?.set();
     this.#controller.abort();
   }
 
   async #run(predecessors: CallbackSequence[]): Promise<void> {
     const membership = this.#membership;
     for (const { finished } of predecessors) await waitForPromise(finished.wait(), Infinity, this.#controller.signal);
+    if (!this.hasEnded()) {
+      this.#start = membership.lease.client.scheduler.requestStart("preparation");
+      await this.#start.wait();
+    }
     const isStarted = !this.hasEnded();
     if (isStarted) await this.#prepareShard();
     this.returned.set();
     await this.#ended.wait();
     if (isStarted && !this.#isAcquired) {
+      await membership.lease.client.scheduler.requestStart("acquisition").wait();
       await membership.runCallback(`onDiscard of shard ${this.#shard}`, () =>
         membership.listener.onDiscard?.(this.#shard),
       );

@@ -1,4 +1,5 @@
 import type { CallbackSequence } from "./callback-order.js";
+import { getTime } from "./clock.js";
 import { GrantLostError, isHandoff, Leadership, type LossReason } from "./leadership.js";
 import type { ShardMembership } from "./membership.js";
 import type { Preparation } from "./preparation.js";
@@ -16,6 +17,8 @@ export class ShardHolder {
   isStarted = false;
   load: number | undefined;
   readonly #lost = new Latch();
+  #acquisitionStart: Latch | undefined;
+  #lossTime = 0;
   #releaseTimer: NodeJS.Timeout | undefined;
   #isOverdue = false;
   #hasFailed = false;
@@ -44,6 +47,7 @@ export class ShardHolder {
     this.preparation?.end();
     await this.#lost.wait();
     if (this.isStarted) {
+      await this.#waitForReleaseStart();
       await membership.runCallback(`onReleased of shard ${shard}`, () =>
         membership.listener.onReleased?.(shard, ownership, this.getReleaseReason()),
       );
@@ -65,6 +69,11 @@ export class ShardHolder {
       await this.#waitForCallback(preparation.returned, "preparationTimeoutMs", preparation.getRemainingMs());
     for (const predecessor of predecessors) {
       if (predecessor !== preparation?.sequence) await this.#waitForCallback(predecessor.finished, "releaseTimeoutMs");
+    }
+    if (ownership.isLeader()) {
+      this.#acquisitionStart = this.membership.lease.client.scheduler.requestStart("acquisition");
+      await this.#acquisitionStart.wait();
+      this.#acquisitionStart = undefined;
     }
     // If a leave has ended the preparation, its onDiscard runs first.
     if (preparation?.hasEnded()) await this.#waitForCallback(preparation.sequence.finished, "releaseTimeoutMs");
@@ -91,9 +100,26 @@ export class ShardHolder {
 
   #startRelease(): void {
     if (this.#lost.isSet) return;
-    const { holders, settings, lease } = this.membership;
+    const { holders, settings } = this.membership;
     this.#lost.set();
+    this.#lossTime = getTime();
+    this.#acquisitionStart?.set();
     if (holders.get(this.shard) === this) holders.delete(this.shard);
+    this.#startReleaseTimer(settings.releaseTimeoutMs);
+  }
+
+  /** Only a handoff waits for a time slice. That wait does not count towards the release timeout. */
+  async #waitForReleaseStart(): Promise<void> {
+    if (!isHandoff(this.getReleaseReason())) return;
+    const { lease, settings } = this.membership;
+    const remainingMs = this.#lossTime + settings.releaseTimeoutMs - getTime();
+    clearTimeout(this.#releaseTimer);
+    await lease.client.scheduler.requestStart("release").wait();
+    this.#startReleaseTimer(Math.max(1, remainingMs));
+  }
+
+  #startReleaseTimer(timeoutMs: number): void {
+    const { settings, lease } = this.membership;
     if (!settings.forcedRelease) return;
     this.#releaseTimer = setTimeout(() => {
       this.#isOverdue = true;
@@ -101,7 +127,7 @@ export class ShardHolder {
       lease.client.logWarning(
         `the release of "${this.ownership.election}" has exceeded releaseTimeoutMs=${settings.releaseTimeoutMs}`,
       );
-    }, settings.releaseTimeoutMs);
+    }, timeoutMs);
   }
 
   async #resign(reason: ShardResignReason): Promise<void> {

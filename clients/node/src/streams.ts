@@ -3,6 +3,7 @@ import type { Call, CallLimits } from "./core/call.js";
 import type { Channel } from "./core/channel.js";
 import type { RequestBody } from "./core/node.js";
 import { createError, type ViewstampError } from "./errors.js";
+import { checkTimeSlice } from "./time-slices.js";
 import { Latch, Notifier, waitForPromise } from "./waiting.js";
 import { FailureCode } from "./wire/failure_pb.js";
 import type { Response } from "./wire/wire_pb.js";
@@ -59,6 +60,12 @@ export abstract class Stream<T> implements AsyncIterableIterator<T> {
   /** Waits for the next item, without the client's timeout. */
   async next(): Promise<IteratorResult<T, undefined>> {
     while (!this.#isClosed) {
+      // A loop over a backlog would otherwise consist only of microtasks.
+      const nextSlice = checkTimeSlice();
+      if (nextSlice) {
+        await nextSlice;
+        continue;
+      }
       const item = this.takeItem();
       if (item) return { done: false, value: item.value };
       if (this.error) throw this.error;

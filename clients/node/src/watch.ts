@@ -1,6 +1,7 @@
 import { getBody } from "./core/call.js";
 import type { Channel } from "./core/channel.js";
 import type { RequestBody } from "./core/node.js";
+import { FifoQueue } from "./fifo-queue.js";
 import { decodeEntry, type Entry, type KeyRange } from "./keys.js";
 import { Stream } from "./streams.js";
 import type { Response } from "./wire/wire_pb.js";
@@ -28,9 +29,7 @@ export class Watch extends Stream<WatchEvent> {
   // The position at which to resume.
   #startRevision: bigint;
   #startChangeIndex = 0;
-  // A queue of two stacks, because Array.shift copies a large array.
-  #incoming: WatchEvent[] = [];
-  #outgoing: WatchEvent[] = [];
+  readonly #events = new FifoQueue<WatchEvent>();
   #backlogBytes = 0;
 
   /** @internal */
@@ -57,7 +56,7 @@ export class Watch extends Stream<WatchEvent> {
     for (const { deleted, keyValue } of events) {
       if (!keyValue) continue;
       const event = { deleted, entry: decodeEntry(keyValue) };
-      this.#incoming.push(event);
+      this.#events.push(event);
       this.#backlogBytes += estimateBytes(event);
     }
     return this.#backlogBytes <= MAX_BACKLOG_BYTES;
@@ -65,8 +64,7 @@ export class Watch extends Stream<WatchEvent> {
 
   /** @internal */
   protected takeItem(): { value: WatchEvent } | undefined {
-    if (this.#outgoing.length === 0) [this.#outgoing, this.#incoming] = [this.#incoming.reverse(), this.#outgoing];
-    const value = this.#outgoing.pop();
+    const value = this.#events.shift();
     if (!value) return undefined;
     this.#backlogBytes -= estimateBytes(value);
     if (this.#backlogBytes < MAX_BACKLOG_BYTES / 4) this.resume();

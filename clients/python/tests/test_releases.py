@@ -176,6 +176,7 @@ def test_pool_grows_again_after_a_failed_thread_start(
     monkeypatch.undo()
     wait_until(lambda: len(listener.events) == 4)
     assert sorted(listener.events) == [(shard, "acquired") for shard in range(4)]
+    assert [record.levelname for record in caplog.records] == ["WARNING"]
 
 
 def test_releases_after_a_loss_get_threads_while_the_event_loop_is_late(
