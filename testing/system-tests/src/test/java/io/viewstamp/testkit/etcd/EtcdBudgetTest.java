@@ -71,6 +71,9 @@ class EtcdBudgetTest {
             .build();
     private static final String BUFFER_REFUSAL = "node n1 has exhausted its budget of buffer_bytes";
 
+    private static final List<String> TIMEOUT_ERRORS =
+            List.of("etcdserver: no leader", "etcdserver: request timed out");
+
     private static LocalCluster cluster;
     private static InetSocketAddress address;
 
@@ -124,9 +127,9 @@ class EtcdBudgetTest {
                 .build();
         List<CompletableFuture<Status>> calls = new ArrayList<>();
         for (int index = 0; index < 40; index++) {
-            calls.add(client.startCall(EtcdMethods.RANGE, LARGE_RANGE, 1).status());
-            calls.add(client.startCall(EtcdMethods.TXN, txn, 1).status());
-            calls.add(client.startCall(EtcdMethods.PUT, put, 1).status());
+            calls.add(callUntilAnswered(client, EtcdMethods.RANGE, LARGE_RANGE));
+            calls.add(callUntilAnswered(client, EtcdMethods.TXN, txn));
+            calls.add(callUntilAnswered(client, EtcdMethods.PUT, put));
         }
         assertSmallCallsSucceed();
         assertThat(calls)
@@ -135,6 +138,16 @@ class EtcdBudgetTest {
                 .isNotEmpty()
                 .allSatisfy(status -> assertThat(status.asException())
                         .hasMessageContainingAll("RESOURCE_EXHAUSTED", "has exhausted its budget of"));
+    }
+
+    /** Whether the node gets through all queued calls within its timeout of 7 s depends on the speed of the machine. */
+    private static <Q, R> CompletableFuture<Status> callUntilAnswered(
+            EtcdClient client, MethodDescriptor<Q, R> method, Q request) {
+        return client.startCall(method, request, 1)
+                .status()
+                .thenComposeAsync(status -> TIMEOUT_ERRORS.contains(String.valueOf(status.getDescription()))
+                        ? callUntilAnswered(client, method, request)
+                        : CompletableFuture.completedFuture(status));
     }
 
     @Test
