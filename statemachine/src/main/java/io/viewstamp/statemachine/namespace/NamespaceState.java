@@ -24,6 +24,7 @@ import io.viewstamp.statemachine.legacy.LevelOneShardSet;
 import io.viewstamp.statemachine.legacy.LockDelays;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
+import io.viewstamp.statemachine.shards.ShardSet;
 import io.viewstamp.statemachine.shards.ShardSets;
 import io.viewstamp.statemachine.work.ReplayCost;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,9 @@ public final class NamespaceState implements FeatureLevelSource {
     }
 
     public NamespaceInfo getInfo() {
-        return createInfo().setShardTotals(shardSets.computeTotals()).build();
+        return createInfo()
+                .setShardTotals(shardSets.computeTotals(ShardSet::toSummary))
+                .build();
     }
 
     private NamespaceInfo.Builder createInfo() {
@@ -117,16 +120,17 @@ public final class NamespaceState implements FeatureLevelSource {
         return info;
     }
 
-    /** As {@link #getInfo()}, with the fields that are not replicated. The shard totals need a scan of all shards. */
+    /** As {@link #getInfo()}, with the fields that are not replicated. The shard totals need a scan of each set that has changed. */
     public NamespaceInfo getInfo(long nowNanos, boolean withShardTotals) {
-        NamespaceInfo info = withShardTotals ? getInfo() : createInfo().build();
+        NamespaceInfo.Builder info = createInfo();
+        if (withShardTotals) {
+            info.setShardTotals(shardSets.computeTotals(ShardSet::getSummary));
+        }
         Hold hold = lockWait.findHold();
-        return hold == null
-                ? info
-                : info.toBuilder()
-                        .setLockWait(
-                                info.getLockWait().toBuilder().setRemainingMillis(hold.getRemainingMillis(nowNanos)))
-                        .build();
+        if (hold != null) {
+            info.getLockWaitBuilder().setRemainingMillis(hold.getRemainingMillis(nowNanos));
+        }
+        return info.build();
     }
 
     public void raiseFeatureLevel(int level) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What shard sets of all feature levels share: one election per shard, and the accounting of their heap. */
 public abstract sealed class ShardSet implements ElectionGroup permits UnmanagedShardSet, ManagedShardSet {
@@ -25,6 +26,10 @@ public abstract sealed class ShardSet implements ElectionGroup permits Unmanaged
     public final List<Election> elections = new ArrayList<>();
 
     private final TreeMap<Integer, Integer> memberCountByValueBytes = new TreeMap<>();
+
+    /** Not replicated. Null from each change of the set until the next report. */
+    @Nullable
+    ShardSetSummary cachedSummary;
 
     ShardSet(String name, ShardSets table) {
         this.name = name;
@@ -62,7 +67,16 @@ public abstract sealed class ShardSet implements ElectionGroup permits Unmanaged
 
     public abstract ShardSetInfo toInfo(long revision);
 
+    /** Scans all shards. */
     public abstract ShardSetSummary toSummary();
+
+    /** As {@link #toSummary}, but all calls between two changes share one scan. For reports, not for executing entries. */
+    public final ShardSetSummary getSummary() {
+        if (cachedSummary == null) {
+            cachedSummary = toSummary();
+        }
+        return cachedSummary;
+    }
 
     /** Copies what may change, and returns the task that encodes the copy on any thread. */
     public abstract Supplier<ShardSetState> captureState();

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -139,12 +140,13 @@ public final class ShardSets {
     }
 
     public List<ShardSetSummary> getSummaries() {
-        return getVisibleShardSets().stream().map(ShardSet::toSummary).toList();
+        return getVisibleShardSets().stream().map(ShardSet::getSummary).toList();
     }
 
-    public ShardSetSummary computeTotals() {
+    public ShardSetSummary computeTotals(Function<ShardSet, ShardSetSummary> summarizer) {
         ShardSetSummary.Builder totals = ShardSetSummary.newBuilder();
-        for (ShardSetSummary summary : getSummaries()) {
+        for (ShardSet shardSet : getVisibleShardSets()) {
+            ShardSetSummary summary = summarizer.apply(shardSet);
             totals.setShardCount(totals.getShardCount() + summary.getShardCount())
                     .setMemberCount(totals.getMemberCount() + summary.getMemberCount())
                     .setUnownedShardCount(totals.getUnownedShardCount() + summary.getUnownedShardCount())
@@ -374,6 +376,7 @@ public final class ShardSets {
                 shardSet.drop();
             } else {
                 shardSet.updateGrants(token);
+                shardSet.cachedSummary = null;
                 changes.changedShardSets.add(shardSet.name);
             }
         }

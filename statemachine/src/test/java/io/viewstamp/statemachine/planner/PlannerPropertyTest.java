@@ -10,6 +10,7 @@ import static io.viewstamp.statemachine.ShardAssertions.assertStandbysComplete;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.PreparationList;
@@ -18,6 +19,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSettings;
+import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestGroup;
@@ -28,8 +30,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the planner against requests that overtake its decisions, a full log, and view changes that lose decisions. */
 class PlannerPropertyTest {
@@ -80,6 +84,31 @@ class PlannerPropertyTest {
         group.changeView(true, 0);
         runWithoutFaults();
         assertThat(readInfo().getShardsList()).as("after a view change").isEqualTo(info.getShardsList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void cachedSummaryEqualsThatOfARestoredCopy(int seed) throws IOException {
+        usesPreparations = true;
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int step = 0; step < 1500; step++) {
+            runRandomStep(random);
+            group.restoreBackup();
+            assertThat(fleet.getTotals())
+                    .as("step=%d", step)
+                    .isEqualTo(group.backup.getInfo().getShardTotals());
+        }
+    }
+
+    @Test
+    void readsOfAnUnchangedSetShareOneScan() {
+        fleet.start(2);
+        Request.Builder list = Request.newBuilder().setListShardSets(Empty.getDefaultInstance());
+        ShardSetSummary summary = group.call(list).getListShardSets().getShardSets(0);
+
+        group.openSession(60_000);
+
+        assertThat(group.call(list).getListShardSets().getShardSets(0)).isSameAs(summary);
     }
 
     private void runWithoutFaults() {

@@ -14,6 +14,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Request;
@@ -36,6 +37,7 @@ import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.QueryBatcher;
 import io.viewstamp.server.control.status.GossipExchange;
 import io.viewstamp.server.control.status.StatusReporter;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,7 @@ public final class RequestHandler {
     private final PlacementCommands placementCommands;
     private final NodeCommands nodeCommands;
     private final RestartConfirmation restartConfirmation;
+    private final QueryBatcher<Empty, NamespaceList> listQueries;
     private int runningRequestCount;
 
     public RequestHandler(
@@ -72,6 +75,7 @@ public final class RequestHandler {
         this.initializer = new ClusterInitializer(context, proposer, catalog);
         this.catalogRecovery = new CatalogRecovery(context, proposer, starter);
         this.statusReporter = new StatusReporter(context);
+        this.listQueries = new QueryBatcher<>(context.scheduler());
         this.placementCommands = new PlacementCommands(context, placement, starter);
         this.restartConfirmation = new RestartConfirmation(context);
         this.nodeCommands = new NodeCommands(context, placement, restartConfirmation);
@@ -123,9 +127,12 @@ public final class RequestHandler {
                                 AdminResponse.newBuilder().setStatus(status).build());
             case LIST_NAMESPACES ->
                 // The catalog's primary knows of every finished creation and deletion; gossip may lag.
-                Futures.recover(
-                                catalog.listNamespaces(request, deadlineNanos),
-                                _ -> statusReporter.listNamespacesOfMajority())
+                listQueries
+                        .submitQuery(
+                                request.getListNamespaces(),
+                                () -> Futures.recover(
+                                        catalog.listNamespaces(request, deadlineNanos),
+                                        _ -> statusReporter.listNamespacesOfMajority()))
                         .thenApply(list ->
                                 AdminResponse.newBuilder().setNamespaces(list).build());
             case CREATE_NAMESPACE -> {

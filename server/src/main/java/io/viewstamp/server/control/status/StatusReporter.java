@@ -16,6 +16,7 @@ import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.NodeRpc;
+import io.viewstamp.server.control.rpc.QueryBatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -35,10 +36,18 @@ public final class StatusReporter {
     /** Below the 5 s for which the status page waits. */
     private static final long MAX_SURVEY_TIMEOUT_MILLIS = 3_000;
 
+    /** Lets requests with similar timeouts share a survey. */
+    private static final long SURVEY_TIMEOUT_STEP_MILLIS = 500;
+
+    /** {@code groupId} is 0 for all groups, and {@code surveyTimeoutMillis} is 0 if no other node is asked. */
+    private record StatusQuery(long groupId, long surveyTimeoutMillis) {}
+
     private final ControlContext context;
+    private final QueryBatcher<StatusQuery, ClusterStatus> statusQueries;
 
     public StatusReporter(ControlContext context) {
         this.context = context;
+        this.statusQueries = new QueryBatcher<>(context.scheduler());
     }
 
     public NamespaceList listNamespaces() {
@@ -106,6 +115,17 @@ public final class StatusReporter {
      */
     public CompletableFuture<ClusterStatus> getStatus(
             @Nullable GroupDescriptor selected, boolean localOnly, long timeoutMillis) {
+        long surveyTimeoutMillis = Math.clamp(
+                timeoutMillis / 2 / SURVEY_TIMEOUT_STEP_MILLIS * SURVEY_TIMEOUT_STEP_MILLIS,
+                NodeRpc.QUERY_TIMEOUT_MILLIS,
+                MAX_SURVEY_TIMEOUT_MILLIS);
+        return statusQueries.submitQuery(
+                new StatusQuery(selected == null ? 0 : selected.groupId(), localOnly ? 0 : surveyTimeoutMillis),
+                () -> surveyCluster(selected, localOnly, surveyTimeoutMillis));
+    }
+
+    private CompletableFuture<ClusterStatus> surveyCluster(
+            @Nullable GroupDescriptor selected, boolean localOnly, long surveyTimeoutMillis) {
         GroupDescriptor catalog = context.findCatalog();
         List<GroupDescriptor> groups = selected == null
                 ? getGroups()
@@ -113,16 +133,16 @@ public final class StatusReporter {
                         .filter(Objects::nonNull)
                         .distinct()
                         .toList();
-        if (localOnly) {
-            return ClusterStatusQuery.collect(
-                            context, List.of(context.identity().name()), Survey.newBuilder())
-                    .thenCompose(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
-        }
         List<Long> groupIds = selected == null
                 ? List.of()
                 : groups.stream().map(GroupDescriptor::groupId).toList();
-        long surveyTimeoutMillis =
-                Math.clamp(timeoutMillis / 2, NodeRpc.QUERY_TIMEOUT_MILLIS, MAX_SURVEY_TIMEOUT_MILLIS);
+        if (localOnly) {
+            return ClusterStatusQuery.collect(
+                            context,
+                            List.of(context.identity().name()),
+                            Survey.newBuilder().addAllGroupIds(groupIds))
+                    .thenCompose(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
+        }
         return ClusterStatusQuery.collectFromSlowNodes(context, groupIds, surveyTimeoutMillis)
                 .thenCompose(survey ->
                         describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));

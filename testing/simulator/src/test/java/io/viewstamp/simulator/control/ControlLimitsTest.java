@@ -2,10 +2,15 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.StatusRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +44,24 @@ class ControlLimitsTest {
                 .filteredOn(node -> node.getState().equals("removed"))
                 .map(NodeStatus::getName)
                 .containsExactly("n4");
+    }
+
+    @Test
+    void concurrentStatusRequestsShareTheirSurveys() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long initialCount = cluster.network.getWriteCount("n2", "n1");
+        List<CompletableFuture<Response>> responses = new ArrayList<>();
+        cluster.getNode("n3").stallReplicaLoop(0, 400);
+
+        for (int index = 0; index < 300; index++) {
+            responses.add(
+                    cluster.sendAdmin("n1", AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance())));
+            cluster.runForMillis(1);
+        }
+
+        assertThat(responses)
+                .allMatch(response -> cluster.await(response).getAdmin().hasStatus());
+        assertThat(cluster.network.getWriteCount("n2", "n1") - initialCount).isLessThan(100);
     }
 
     @Test
