@@ -23,8 +23,11 @@ import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.EtcdErrors;
 import io.viewstamp.etcd.call.RequestMeter;
+import io.viewstamp.etcd.call.TimeoutHeader;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,11 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
     private ByteString.@Nullable Output partialBody = ByteString.newOutput();
     private @Nullable JsonRequestReader reader;
     private @Nullable ByteBuf response;
+
+    /** Not null between the parts of a large response. Further messages and the close wait in {@link #deferredOutput}. */
+    private @Nullable BodyEncoder encoder;
+
+    private final ArrayDeque<Runnable> deferredOutput = new ArrayDeque<>(0);
     private long requestedMessageCount;
     private int unsentChunkCount;
     private boolean isClosed;
@@ -66,20 +74,32 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
             Descriptor requestType,
             HttpExchange exchange,
             Attributes attributes,
-            @Nullable String authority) {
+            @Nullable String authority,
+            long timeoutNanos) {
         this.method = method;
         this.requestType = requestType;
         this.exchange = exchange;
         this.attributes = attributes;
         this.authority = authority;
         connection = Objects.requireNonNull(attributes.get(ClientConnection.ATTRIBUTE));
-        context = meter.filterContext(Context.ROOT).withCancellation();
+        context = TimeoutHeader.createContext(
+                meter.filterContext(Context.ROOT), timeoutNanos, connection.channel.eventLoop());
         retainedBody = connection.loopConnections.budget.createReservation(Priority.SHORT_CALL);
         unsentText = connection.loopConnections.budget.createReservation(Priority.SHORT_CALL);
     }
 
     void startCall(Metadata headers) {
         context.run(() -> listener = method.getServerCallHandler().startCall(this, headers));
+        if (context.getDeadline() != null) {
+            context.addListener(_ -> expireCall(), connection.channel.eventLoop());
+        }
+    }
+
+    private void expireCall() {
+        if (!isClosed && !isEnded) {
+            sendResult(Status.DEADLINE_EXCEEDED.withDescription("context deadline exceeded"), new Metadata(), exchange);
+            cancelCall();
+        }
     }
 
     void appendBody(ByteBuf content) throws IOException {
@@ -165,34 +185,81 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
 
     @Override
     public void sendMessage(R message) {
-        if (isCancelled) {
+        if (isClosed || isCancelled) {
             return;
         }
-        if (getMethodDescriptor().getType().serverSendsOneMessage()) {
-            response = encodeResponse(JsonResponses.formatResponse((Message) message));
+        if (encoder != null) {
+            deferredOutput.add(() -> sendMessage(message));
             return;
         }
-        ByteBuf chunk = encodeResponse(JsonResponses.formatStreamResponse((Message) message));
+        // Only a range may be refused here: a write has been applied, and a stream has accounted for its events.
+        long earlierBytes = unsentText.getSizeBytes();
+        boolean isRange = getMethodDescriptor().getFullMethodName().equals(EtcdMethods.RANGE.getFullMethodName());
+        encoder = new BodyEncoder(
+                JsonResponses.formatResponse((Message) message, isStream()),
+                connection.channel.alloc(),
+                isRange ? unsentText::resizeOrThrow : sizeBytes -> unsentText.resize(earlierBytes + sizeBytes));
+        encodeNextPart();
+    }
+
+    private void encodeNextPart() {
+        if (encoder == null) {
+            return;
+        }
+        ByteBuf body;
+        try {
+            body = encoder.encodeNextPart();
+        } catch (RuntimeException e) {
+            discardOutput();
+            EtcdErrors.closeCall(this, e);
+            return;
+        }
+        if (body == null) {
+            // Netty reads its sockets before it runs a timer, but not before it runs a further task.
+            connection.channel.eventLoop().schedule(this::encodeNextPart, 0, TimeUnit.NANOSECONDS);
+            return;
+        }
+        encoder = null;
+        if (isStream()) {
+            sendChunk(body);
+        } else {
+            response = body;
+        }
+        while (encoder == null && !deferredOutput.isEmpty()) {
+            deferredOutput.remove().run();
+        }
+    }
+
+    private void discardOutput() {
+        deferredOutput.clear();
+        if (encoder != null) {
+            encoder.discardBody();
+            encoder = null;
+        }
+    }
+
+    private boolean isStream() {
+        return !getMethodDescriptor().getType().serverSendsOneMessage();
+    }
+
+    private void sendChunk(ByteBuf chunk) {
         unsentChunkCount++;
         runAfter(exchange.sendChunk(chunk), () -> {
-            if (--unsentChunkCount == 0) {
+            unsentChunkCount--;
+            if (isReady()) {
                 unsentText.resize(0);
                 listener.onReady();
             }
         });
     }
 
-    /** Only a range may be refused here: a write has been applied, and a stream has accounted for its events. */
-    private ByteBuf encodeResponse(JsonResponses.Body body) {
-        long earlierBytes = unsentText.getSizeBytes();
-        boolean isRange = getMethodDescriptor().getFullMethodName().equals(EtcdMethods.RANGE.getFullMethodName());
-        return exchange.encodeBody(
-                body, isRange ? unsentText::resizeOrThrow : sizeBytes -> unsentText.resize(earlierBytes + sizeBytes));
-    }
-
     @Override
     public void close(Status status, Metadata trailers) {
         if (isClosed || isCancelled) {
+            return;
+        }
+        if (encoder != null) {
+            deferredOutput.add(() -> close(status, trailers));
             return;
         }
         isClosed = true;
@@ -207,18 +274,15 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
             return target.isStreaming() ? target.finishStream() : target.sendResponse(HttpResponseStatus.OK, body);
         }
         JsonResponses.Body error = JsonResponses.addCause(
-                getMethodDescriptor().getType().serverSendsOneMessage()
-                        ? JsonResponses.formatError(status)
-                        : JsonResponses.formatStreamError(status),
-                trailers);
+                isStream() ? JsonResponses.formatStreamError(status) : JsonResponses.formatError(status), trailers);
         if (!target.isStreaming()) {
             return target.sendResponse(JsonResponses.toHttpStatus(status), error);
         }
-        target.sendChunk(target.encodeBody(error, _ -> {}));
+        target.sendChunk(BodyEncoder.encodeBody(error, connection.channel.alloc()));
         return target.finishStream();
     }
 
-    /** The connection has closed. */
+    /** The connection has closed, or the deadline has passed. */
     void cancelCall() {
         if (!isEnded) {
             isCancelled = true;
@@ -229,6 +293,7 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
     private void endCall(Runnable lastCallback) {
         isEnded = true;
         discardBody();
+        discardOutput();
         unsentText.close();
         if (response != null) {
             response.release();
@@ -249,7 +314,7 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
 
     @Override
     public boolean isReady() {
-        return unsentChunkCount == 0;
+        return unsentChunkCount == 0 && encoder == null;
     }
 
     @Override

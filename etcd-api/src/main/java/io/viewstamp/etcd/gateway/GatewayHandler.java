@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EncodedRequest;
+import io.viewstamp.etcd.call.TimeoutHeader;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
@@ -128,7 +129,11 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
         String path = new QueryStringDecoder(request.uri()).rawPath();
         String authority = request.headers().get(HttpHeaderNames.HOST);
         MethodDescriptor<?, ?> method = GatewayRoutes.findMethod(path);
-        if (path.equals("/version")) {
+        String timeout = request.headers().get(TimeoutHeader.NAME);
+        long timeoutNanos = timeout == null ? TimeoutHeader.NO_TIMEOUT : TimeoutHeader.parseNanos(timeout);
+        if (timeout != null && timeoutNanos == TimeoutHeader.NO_TIMEOUT) {
+            sendError(target, Status.INVALID_ARGUMENT, TimeoutHeader.describeInvalidValue(timeout));
+        } else if (path.equals("/version")) {
             target.sendResponse(HttpResponseStatus.OK, JsonResponses.formatVersion());
         } else if (path.equals("/health")) {
             startCall(new HealthCall<>(findDefinition(EtcdMethods.ALARM), target, attributes, authority), request);
@@ -145,7 +150,8 @@ public final class GatewayHandler extends SimpleChannelInboundHandler<HttpObject
                             EncodedRequest.getPrototype(method).getDescriptorForType(),
                             target,
                             attributes,
-                            authority),
+                            authority,
+                            timeoutNanos),
                     request);
         }
     }

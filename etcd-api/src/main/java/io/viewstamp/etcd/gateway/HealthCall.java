@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.EtcdErrors;
+import io.viewstamp.etcd.call.TimeoutHeader;
 import io.viewstamp.etcd.proto.Etcd;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ final class HealthCall<R> extends GatewayCall<R> {
             HttpExchange exchange,
             Attributes attributes,
             @Nullable String authority) {
-        super(alarmMethod, Etcd.NoFields.getDescriptor(), exchange, attributes, authority);
+        super(alarmMethod, Etcd.NoFields.getDescriptor(), exchange, attributes, authority, TimeoutHeader.NO_TIMEOUT);
     }
 
     /** A caller without a credential may learn nothing about a namespace, so for it a running node is healthy. */

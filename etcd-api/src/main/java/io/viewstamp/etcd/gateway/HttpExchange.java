@@ -1,7 +1,6 @@
 package io.viewstamp.etcd.gateway;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,15 +14,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.IOException;
-import java.util.function.LongConsumer;
 
 /** Writes the response to one HTTP request, at once or as a stream of chunks. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpExchange {
-    /** Netty's own growth would allocate up to 4 MiB more than a body needs. */
-    private static final int MAX_GROWTH_BYTES = 128 * 1024;
-
     private final ChannelHandlerContext context;
     private final HttpVersion version;
     private final boolean isHeadRequest;
@@ -50,29 +44,8 @@ final class HttpExchange {
         closesConnection = true;
     }
 
-    /** @param reserveBytes receives the size of the growing buffer, and throws to discard it */
-    ByteBuf encodeBody(JsonResponses.Body body, LongConsumer reserveBytes) {
-        ByteBuf buffer = context.alloc().compositeBuffer(Integer.MAX_VALUE);
-        try {
-            body.writeTo(new ByteBufOutputStream(buffer) {
-                @Override
-                public void write(byte[] bytes, int offset, int length) throws IOException {
-                    if (length > buffer.writableBytes()) {
-                        buffer.capacity(buffer.writerIndex() + length + Math.min(buffer.capacity(), MAX_GROWTH_BYTES));
-                    }
-                    super.write(bytes, offset, length);
-                    reserveBytes.accept(buffer.capacity());
-                }
-            });
-            return buffer;
-        } catch (RuntimeException e) {
-            buffer.release();
-            throw e;
-        }
-    }
-
     ChannelFuture sendResponse(HttpResponseStatus status, JsonResponses.Body body) {
-        return sendResponse(status, encodeBody(body, _ -> {}));
+        return sendResponse(status, BodyEncoder.encodeBody(body, context.alloc()));
     }
 
     ChannelFuture sendResponse(HttpResponseStatus status, ByteBuf body) {

@@ -1,7 +1,5 @@
 package io.viewstamp.etcd.gateway;
 
-import com.fasterxml.jackson.core.Base64Variant;
-import com.fasterxml.jackson.core.Base64Variants;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
@@ -14,6 +12,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Base64;
 
 /**
  * Translates a sequence of JSON objects into encoded protobuf messages. It builds no object tree, so that the limits of
@@ -24,7 +23,7 @@ final class JsonRequestReader {
     private static final int MAX_NESTING_DEPTH = 64;
 
     private static final int ENCODER_BUFFER_BYTES = 32;
-    private static final Base64Variant BASE64 = Base64Variants.MIME_NO_LINEFEEDS.withPaddingAllowed();
+    private static final int BASE64_UNIT_LENGTH = 4;
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -79,10 +78,7 @@ final class JsonRequestReader {
         JsonToken token = parser.currentToken();
         switch (field.getType()) {
             case MESSAGE -> encoder.writeBytes(number, readMessage(field.getMessageType(), name));
-            case BYTES -> {
-                requireType(token == JsonToken.VALUE_STRING, name, "a base64 string");
-                encoder.writeByteArray(number, parser.getBinaryValue(BASE64));
-            }
+            case BYTES -> encoder.writeByteArray(number, readBytes(name));
             case STRING -> {
                 requireType(token == JsonToken.VALUE_STRING, name, "a string");
                 encoder.writeString(number, parser.getText());
@@ -94,6 +90,18 @@ final class JsonRequestReader {
             case INT64 -> encoder.writeInt64(number, readInteger(name));
             case ENUM -> encoder.writeEnum(number, readEnumNumber(field));
             default -> throw new IllegalStateException("no request has a field of type " + field.getType());
+        }
+    }
+
+    /** As etcd, requires the padding and ignores line breaks. Most plain text would otherwise pass as other bytes. */
+    private byte[] readBytes(String name) throws IOException {
+        requireType(parser.hasToken(JsonToken.VALUE_STRING), name, "a base64 string");
+        String text = parser.getText().replace("\r", "").replace("\n", "");
+        requireType(text.length() % BASE64_UNIT_LENGTH == 0, name, "a base64 string with padding");
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException e) {
+            throw new JsonParseException(parser, name + " must be a base64 string: " + e.getMessage(), e);
         }
     }
 

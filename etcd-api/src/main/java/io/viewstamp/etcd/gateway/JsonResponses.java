@@ -1,6 +1,5 @@
 package io.viewstamp.etcd.gateway;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -13,44 +12,56 @@ import io.viewstamp.etcd.call.ChunkMarshaller;
 import io.viewstamp.etcd.call.EtcdErrors;
 import io.viewstamp.etcd.cluster.ClusterCalls;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** The JSON objects with which etcd 3.5 answers. */
 final class JsonResponses {
-    private static final JsonFactory JSON = new JsonFactory();
-
-    /** The fields of one JSON object. */
+    /** The fields of one JSON object, or a part of them. */
     interface Body {
         void writeFields(JsonGenerator json) throws IOException;
-
-        /** Writes the object and a line feed, which separates the responses of a stream. */
-        default void writeTo(OutputStream output) {
-            try (JsonGenerator json = JSON.createGenerator(output)) {
-                json.writeStartObject();
-                writeFields(json);
-                json.writeEndObject();
-                json.writeRaw('\n');
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
     }
 
     private JsonResponses() {}
 
-    static Body formatResponse(Message response) {
-        return json -> writeFields(response, json);
-    }
-
-    static Body formatStreamResponse(Message response) {
-        return json -> {
-            json.writeFieldName("result");
-            writeValue(response, json);
+    /** Returns a part for each chunk of {@code response}, which continue its one repeated field, and else a single part. */
+    static List<Body> formatResponse(Message response, boolean isStream) {
+        List<ByteString> chunks = ChunkMarshaller.getChunks(response);
+        List<FieldDescriptor> fields = response.getDescriptorForType().getFields();
+        int splitIndex = chunks.isEmpty()
+                ? fields.size()
+                : (int) fields.stream().takeWhile(field -> !field.isRepeated()).count();
+        Body prefix = json -> {
+            if (isStream) {
+                json.writeObjectFieldStart("result");
+            }
+            writeFields(response, fields.subList(0, splitIndex), json);
         };
+        Body suffix = isStream ? JsonGenerator::writeEndObject : _ -> {};
+        if (chunks.isEmpty()) {
+            return List.of(json -> {
+                prefix.writeFields(json);
+                suffix.writeFields(json);
+            });
+        }
+        FieldDescriptor array = fields.get(splitIndex);
+        List<Body> parts = new ArrayList<>();
+        parts.add(json -> {
+            prefix.writeFields(json);
+            json.writeArrayFieldStart(JsonNames.getName(array));
+            writeElements(response, array, json);
+        });
+        for (ByteString chunk : chunks) {
+            parts.add(json -> writeElements(response.getParserForType().parseFrom(chunk), array, json));
+        }
+        parts.add(json -> {
+            json.writeEndArray();
+            writeFields(response, fields.subList(splitIndex + 1, fields.size()), json);
+            suffix.writeFields(json);
+        });
+        return parts;
     }
 
     static Body formatError(Status status) {
@@ -120,8 +131,9 @@ final class JsonResponses {
     }
 
     /** Omits the fields that have their default value. */
-    private static void writeFields(Message message, JsonGenerator json) throws IOException {
-        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+    private static void writeFields(Message message, List<FieldDescriptor> fields, JsonGenerator json)
+            throws IOException {
+        for (FieldDescriptor field : fields) {
             if (field.isRepeated()) {
                 writeArray(message, field, json);
             } else if (message.hasField(field)) {
@@ -134,18 +146,12 @@ final class JsonResponses {
         }
     }
 
-    /** A message with chunks has one repeated field, which they continue. Only one chunk is decoded at a time. */
     private static void writeArray(Message message, FieldDescriptor field, JsonGenerator json) throws IOException {
-        List<ByteString> chunks = ChunkMarshaller.getChunks(message);
-        if (message.getRepeatedFieldCount(field) == 0 && chunks.isEmpty()) {
-            return;
+        if (message.getRepeatedFieldCount(field) > 0) {
+            json.writeArrayFieldStart(JsonNames.getName(field));
+            writeElements(message, field, json);
+            json.writeEndArray();
         }
-        json.writeArrayFieldStart(JsonNames.getName(field));
-        writeElements(message, field, json);
-        for (ByteString chunk : chunks) {
-            writeElements(message.getParserForType().parseFrom(chunk), field, json);
-        }
-        json.writeEndArray();
     }
 
     private static void writeElements(Message message, FieldDescriptor field, JsonGenerator json) throws IOException {
@@ -158,7 +164,7 @@ final class JsonResponses {
         switch (value) {
             case Message message -> {
                 json.writeStartObject();
-                writeFields(message, json);
+                writeFields(message, message.getDescriptorForType().getFields(), json);
                 json.writeEndObject();
             }
             case ByteString bytes -> json.writeBinary(bytes.newInput(), bytes.size());

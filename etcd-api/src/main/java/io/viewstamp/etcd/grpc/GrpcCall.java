@@ -15,7 +15,7 @@ import io.viewstamp.etcd.call.ChunkMarshaller;
 import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.EtcdErrors;
 import io.viewstamp.etcd.call.RequestMeter;
-import java.util.concurrent.TimeUnit;
+import io.viewstamp.etcd.call.TimeoutHeader;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 stream as a gRPC call. The listener's methods never nest, and run in the call's {@link Context}. */
@@ -64,10 +64,8 @@ final class GrpcCall<R> extends ServerCall<EncodedRequest, R> {
         responses = new ResponseQueue(streamId);
         RequestMeter meter = new RequestMeter();
         assembler = new RequestAssembler(method, meter, headers.isGzipEncoded, GrpcConnection.MAX_MESSAGE_BYTES);
-        Context parent = meter.filterContext(Context.ROOT);
-        context = headers.timeoutNanos == RequestHeaders.NO_TIMEOUT
-                ? parent.withCancellation()
-                : parent.withDeadlineAfter(headers.timeoutNanos, TimeUnit.NANOSECONDS, connection.getLoop());
+        context = TimeoutHeader.createContext(
+                meter.filterContext(Context.ROOT), headers.timeoutNanos, connection.getLoop());
     }
 
     void startCall(ServerMethodDefinition<EncodedRequest, R> definition, RequestHeaders headers) {

@@ -5,18 +5,14 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
+import io.viewstamp.etcd.call.TimeoutHeader;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The headers that start a call. */
 final class RequestHeaders {
-    static final long NO_TIMEOUT = -1;
-
     /** HTTP/2 adds this to the size of each header's name and value. */
     private static final int HEADER_OVERHEAD_BYTES = 32;
-
-    private static final int MAX_TIMEOUT_DIGIT_COUNT = 8;
 
     /** The headers that this class does not interpret. The values of binary headers are still in base64. */
     final Metadata metadata;
@@ -25,7 +21,7 @@ final class RequestHeaders {
     String authority;
 
     String methodName = "";
-    long timeoutNanos = NO_TIMEOUT;
+    long timeoutNanos = TimeoutHeader.NO_TIMEOUT;
     boolean isGzipEncoded;
 
     /** The reason for which the call must not start. */
@@ -69,7 +65,7 @@ final class RequestHeaders {
             case ":authority" -> authority = value.toString();
             case "host" -> authority = authority == null ? value.toString() : authority;
             case "content-type" -> hasGrpcContentType = isGrpcContentType(value.toString());
-            case "grpc-timeout" -> parseTimeout(value.toString());
+            case TimeoutHeader.NAME -> parseTimeout(value.toString());
             case "grpc-encoding" -> parseEncoding(value.toString());
             case ":scheme", "te", "grpc-accept-encoding" -> {}
             default -> {
@@ -86,29 +82,10 @@ final class RequestHeaders {
     }
 
     private void parseTimeout(String text) {
-        int digitCount = text.length() - 1;
-        TimeUnit unit =
-                digitCount < 1 || digitCount > MAX_TIMEOUT_DIGIT_COUNT ? null : findUnit(text.charAt(digitCount));
-        try {
-            timeoutNanos = unit == null ? NO_TIMEOUT : unit.toNanos(Integer.parseUnsignedInt(text, 0, digitCount, 10));
-        } catch (NumberFormatException _) {
-            timeoutNanos = NO_TIMEOUT;
+        timeoutNanos = TimeoutHeader.parseNanos(text);
+        if (timeoutNanos == TimeoutHeader.NO_TIMEOUT) {
+            error = Status.INTERNAL.withDescription(TimeoutHeader.describeInvalidValue(text));
         }
-        if (timeoutNanos == NO_TIMEOUT) {
-            error = Status.INTERNAL.withDescription("grpc-timeout '" + text + "' is not up to 8 digits and a unit");
-        }
-    }
-
-    private static @Nullable TimeUnit findUnit(char symbol) {
-        return switch (symbol) {
-            case 'n' -> TimeUnit.NANOSECONDS;
-            case 'u' -> TimeUnit.MICROSECONDS;
-            case 'm' -> TimeUnit.MILLISECONDS;
-            case 'S' -> TimeUnit.SECONDS;
-            case 'M' -> TimeUnit.MINUTES;
-            case 'H' -> TimeUnit.HOURS;
-            default -> null;
-        };
     }
 
     private void parseEncoding(String encoding) {

@@ -61,6 +61,8 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
     private final Set<EtcdWatch> watchesBelowBarrier = new HashSet<>();
     private final Set<EtcdWatch> watchesWithHeldEvents = new HashSet<>();
     private boolean awaitsBufferSpace;
+    private boolean isHandlingRequest;
+    private boolean isHalfClosed;
     /** The history below this revision is known to be compacted. */
     private long compactRevision;
 
@@ -77,11 +79,25 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
 
     @Override
     protected void onRequest(Etcd.WatchRequest request) {
+        isHandlingRequest = true;
         switch (request.getRequestCase()) {
             case CREATE -> createWatch(request.getCreate());
             case CANCEL -> cancelWatch(request.getCancel().getWatchId());
             case PROGRESS -> continueWith(keyspace.fetchInfo(), info -> startBarrier(info.getRevision()));
             case REQUEST_NOT_SET -> finishRequest();
+        }
+    }
+
+    @Override
+    protected void onHalfClose() {
+        isHalfClosed = true;
+        completeIfExhausted();
+    }
+
+    /** A stream that can never send again ends. Patroni ignores {@code canceled}, and would wait for events for ever. */
+    private void completeIfExhausted() {
+        if (isHalfClosed && !isHandlingRequest && watches.isEmpty()) {
+            completeCall();
         }
     }
 
@@ -120,6 +136,7 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
         watches.remove(watch.getId());
         watch.close();
         onBarrierReached(watch);
+        completeIfExhausted();
     }
 
     void onBarrierReached(EtcdWatch watch) {
@@ -149,8 +166,10 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
     }
 
     private void finishRequest() {
+        isHandlingRequest = false;
+        completeIfExhausted();
         awaitsBufferSpace = !call.isReady();
-        if (!awaitsBufferSpace) {
+        if (!awaitsBufferSpace && !isEnded()) {
             call.request(1);
         }
     }

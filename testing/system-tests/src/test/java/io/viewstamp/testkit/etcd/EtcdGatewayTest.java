@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JSON gateway and the health checks of an etcd listener. */
 @Timeout(300)
@@ -44,6 +45,7 @@ class EtcdGatewayTest {
             /v3/kv/put {'key':<b>,'lease':'9007199254740993'}
             /v3/kv/put {'key':<b>,'lease':7}
             /v3/kv/put {}
+            /v3/kv/range {'key':'YQ\\r\\n==\\n'}
             /v3/kv/range {'key':<a>,'range_end':<z>,'limit':1,'sort_order':'DESCEND','sort_target':3}
             /v3/kv/range {'key':<a>,'revision':99}
             /v3/kv/range {'key':<absent>}
@@ -141,6 +143,10 @@ class EtcdGatewayTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             /v3/kv/put   | {'key':'not base64!'}       | 400 | malformed
+            /v3/kv/put   | {'key':'foo'}               | 400 | key must be a base64 string with padding
+            /v3/kv/put   | {'key':<a>,'value':'42'}    | 400 | value must be a base64 string with padding
+            /v3/kv/put   | {'key':'test    data'}      | 400 | key must be a base64 string
+            /v3/kv/put   | {'key':'YQ==YQ=='}          | 400 | key must be a base64 string
             /v3/kv/put   | {'key':7}                   | 400 | key must be a base64 string
             /v3/kv/put   | {'key':<a>,'lease':1.5}     | 400 | lease must be a 64-bit integer
             /v3/kv/put   | {'key':<a>                  | 400 | malformed
@@ -213,6 +219,47 @@ class EtcdGatewayTest {
             for (JsonNode event : responses.next().requiredAt("/result/events")) {
                 assertThat(event.at("/kv/mod_revision").asLong()).isEqualTo(++revision);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void streamEndsWithItsLastWatch(boolean isEndedAtItsCreation) {
+        keys.put("a", "1");
+        gateway.post("/v3/kv/compaction", "{'revision':" + keys.put("a", "2") + "}");
+        Iterator<JsonNode> responses = gateway.openStream(
+                "/v3/watch", "{'create_request':{'key':<a>,'start_revision':" + (isEndedAtItsCreation ? 1 : 0) + "}}");
+        assertThat(responses.next().at("/result/created").asBoolean()).isTrue();
+
+        if (!isEndedAtItsCreation) {
+            cluster.getClient().getAdmin().deleteNamespace(keys.getName());
+        }
+
+        assertThat(responses.next().at("/result/canceled").asBoolean()).isTrue();
+        assertThat(responses.hasNext()).isFalse();
+    }
+
+    @Test
+    void timeoutHeaderCancelsAWaitingLock() {
+        gateway.post("/v3/lease/grant", "{'ID':1,'TTL':600}");
+        gateway.post("/v3/lease/grant", "{'ID':2,'TTL':600}");
+        gateway.post("/v3/lock/lock", "{'name':<lock>,'lease':1}");
+        try (GatewayClient waiter =
+                        new GatewayClient(address, "viewstamp-namespace", keys.getName(), "Grpc-Timeout", "1S");
+                GatewayClient invalid = new GatewayClient(address, "Grpc-Timeout", "1s")) {
+            // A node that reaches its own copy of the deadline first answers with another error.
+            Polling.waitUntil(
+                    "the status 504",
+                    EtcdClient.TIMEOUT,
+                    () -> waiter.post("/v3/lock/lock", "{'name':<lock>,'lease':2}")
+                                    .status()
+                            == 504);
+            Polling.waitUntil(
+                    "the key's removal",
+                    EtcdClient.TIMEOUT,
+                    () -> keys.get("lock/2").isEmpty());
+            assertThat(invalid.post("/v3/kv/range", "{'key':<a>}").status()).isEqualTo(400);
         }
     }
 
