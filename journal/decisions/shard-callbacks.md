@@ -32,6 +32,8 @@ because that is also true in the hook of an ordinary SIGTERM. The queue asks its
 
 A further kind of callback implements `ShardCallbackQueue.Owner`, and takes the shard's queue from `ShardRegistry.retainQueue`.
 
+[Releases at the deadline](release-at-deadline.md) adds the order across sessions, and a thread for losses.
+
 ## Bulk releases
 
 `shards join` writes all release events at once, and started all their timeouts then. A command that needs 20 ms for each was killed after about 1,450 of 2,000. Now only the oldest unanswered

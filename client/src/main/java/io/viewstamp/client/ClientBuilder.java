@@ -131,7 +131,10 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets where futures complete and listeners run. The default is a shared pool of daemon threads. */
+    /**
+     * Sets where futures complete and listeners run. The default is a shared pool of daemon threads. The callbacks of a
+     * grant that has expired run on a thread of the client if {@code callbackExecutor} does not start them within 20 ms.
+     */
     public ClientBuilder callbackExecutor(Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
         return this;

@@ -165,6 +165,48 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         assertThat(events).containsExactly("acquired 0", "released 0", "resigned s/0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lossesDoNotWaitForAThreadOfTheExecutor(boolean isSessionEnded) {
+        pooledNamespace = createClient(singleThread).getNamespace(ScriptedCluster.NAMESPACE);
+        acquireShards(PARALLEL, 2);
+        CompletableFuture<Leadership> elected = session.campaignAsync("e", Utf8.encodeString("worker"));
+        a.takeCommand(Command.BodyCase.CAMPAIGN).respondWithRevision(11);
+        grants.respond(createGrant("e", 12, false));
+        waitUntil(elected::isDone);
+        elected.join().onLost(reason -> events.add("lost e"));
+        singleThread.execute(unblocked::join);
+        blockCallbacks("lost");
+        requestReleases(0);
+
+        if (isSessionEnded) {
+            grants.reject(FailureCode.SESSION_NOT_FOUND);
+        }
+        cluster.renewsSessions = false;
+        loop.advanceMillis(isSessionEnded ? 20 : 8120);
+
+        waitUntil(() -> events.containsAll(List.of("lost 0", "lost 1", "lost e")));
+    }
+
+    @Test
+    void executorThatCannotStartAThreadSkipsNoLoss() {
+        AtomicBoolean isAtThreadLimit = new AtomicBoolean();
+        pooledNamespace = createClient(task -> {
+                    if (isAtThreadLimit.get()) {
+                        throw new InternalError("scripted failure to start a thread");
+                    }
+                    task.run();
+                })
+                .getNamespace(ScriptedCluster.NAMESPACE);
+        acquireShards(PARALLEL, 2);
+        isAtThreadLimit.set(true);
+        cluster.renewsSessions = false;
+
+        loop.advanceMillis(8100);
+
+        waitUntil(() -> events.containsAll(List.of("lost 0", "lost 1")));
+    }
+
     /** Blocks the release of shard 0, and queues that of shard 1 behind it. */
     private void queueBehindBlockedRelease(ShardOptions options) {
         blockCallbacks("released 0");

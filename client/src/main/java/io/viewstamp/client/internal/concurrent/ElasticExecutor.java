@@ -4,11 +4,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs many short tasks on few threads, although any task may block. While tasks are queued, one more worker is always
  * being started, so no task waits for another to end. Workers start one after another, and a burst is usually over
- * before many have.
+ * before many have. If no thread can be started, a task waits for a running worker or for the next task's attempt.
  */
 public final class ElasticExecutor implements Executor {
     private final Executor threads;
@@ -32,7 +33,8 @@ public final class ElasticExecutor implements Executor {
                 threads.execute(this::runTasks);
             } catch (RuntimeException | Error e) {
                 isWorkerStarting.set(false);
-                throw e;
+                LoggerFactory.getLogger(ElasticExecutor.class)
+                        .error("cannot start a thread for callbacks: {}", e.toString());
             }
         }
     }
@@ -40,8 +42,7 @@ public final class ElasticExecutor implements Executor {
     private void runTasks() {
         isWorkerStarting.set(false);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            // If no thread can be started, this worker must still run the task that it has taken.
-            SerialExecutor.runListener(this::startWorkerIfNeeded);
+            startWorkerIfNeeded();
             // One task's interrupt status must not reach the next task.
             Thread.interrupted();
             SerialExecutor.runListener(task);

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs an application's listeners one at a time and in order, and logs their exceptions. Thread-safe. */
-public final class SerialExecutor implements Executor {
+public final class SerialExecutor implements Executor, CallbackQueue {
     private static final Logger LOG = LoggerFactory.getLogger(SerialExecutor.class);
 
     /** Set during {@link #runWithOwner}. */
@@ -17,7 +17,7 @@ public final class SerialExecutor implements Executor {
 
     private final Executor delegate;
     private final Queue<Runnable> tasks = new ArrayDeque<>(2);
-    private boolean running;
+    private boolean hasThread;
 
     public SerialExecutor(Executor delegate) {
         this.delegate = delegate;
@@ -69,23 +69,32 @@ public final class SerialExecutor implements Executor {
     public void execute(Runnable task) {
         synchronized (this) {
             tasks.add(task);
-            if (running) {
+            if (hasThread || tasks.size() > 1) {
                 return;
             }
-            running = true;
         }
-        delegate.execute(this::runTasks);
+        delegate.execute(this::runCallbacks);
     }
 
-    private void runTasks() {
-        for (Runnable task = pollTask(); task != null; task = pollTask()) {
+    @Override
+    public synchronized boolean isWaitingForThread() {
+        return !hasThread && !tasks.isEmpty();
+    }
+
+    @Override
+    public void runCallbacks() {
+        for (Runnable task = pollFirstTask(); task != null; task = pollTask()) {
             runListener(task);
         }
     }
 
+    private synchronized @Nullable Runnable pollFirstTask() {
+        return hasThread ? null : pollTask();
+    }
+
     private synchronized @Nullable Runnable pollTask() {
         Runnable task = tasks.poll();
-        running = task != null;
+        hasThread = task != null;
         return task;
     }
 }

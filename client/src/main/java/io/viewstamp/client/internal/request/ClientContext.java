@@ -3,8 +3,10 @@ package io.viewstamp.client.internal.request;
 import io.viewstamp.client.core.call.ClientCore;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.concurrent.CallbackQueue;
 import io.viewstamp.client.internal.concurrent.ElasticExecutor;
 import io.viewstamp.client.internal.concurrent.FutureExecutor;
+import io.viewstamp.client.internal.concurrent.LossExecutor;
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.concurrent.VoidFuture;
@@ -18,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,18 @@ public final class ClientContext {
         return listenerExecutor;
     }
 
+    /** Starts the thread that {@link #expediteCallbacks} relies on. Callable from any thread. */
+    public void startLossThread() {
+        DefaultPools.LOSSES.startThread();
+    }
+
+    /** Starts the callbacks of an expired grant also if the listener executor has no thread for them. */
+    public void expediteCallbacks(CallbackQueue queue) {
+        if (!hasSimulatedExecutor()) {
+            DefaultPools.LOSSES.ensureStart(getRuntime().getLoop(), queue);
+        }
+    }
+
     /**
      * Runs {@code operation} on the loop and returns a future of the signal that it returns. The operation continues
      * after {@code timeoutNanos}, but the future fails with an unknown outcome.
@@ -177,12 +190,12 @@ public final class ClientContext {
         });
     }
 
-    /** A callback must run even if the application has shut its executor down, or its caller would wait forever. */
+    /** A callback must run even if {@code executor} is shut down or cannot start a thread, or its caller would wait forever. */
     private static Executor addFallback(Executor executor) {
         return task -> {
             try {
                 executor.execute(task);
-            } catch (RejectedExecutionException e) {
+            } catch (RuntimeException | VirtualMachineError e) {
                 DefaultPools.LISTENERS.execute(task);
             }
         };
@@ -195,6 +208,8 @@ public final class ClientContext {
         /** Unbounded, so that no blocked listener delays another's report of a loss. */
         static final Executor LISTENERS =
                 new ElasticExecutor(Executors.newCachedThreadPool(createThreadFactory("viewstamp-client-listener")));
+
+        static final LossExecutor LOSSES = new LossExecutor(createThreadFactory("viewstamp-client-loss"));
 
         private static ThreadFactory createThreadFactory(String name) {
             return task -> {

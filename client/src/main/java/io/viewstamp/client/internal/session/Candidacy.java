@@ -5,6 +5,8 @@ import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
+import io.viewstamp.client.internal.concurrent.CallbackQueue;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.CampaignRequest;
@@ -29,6 +31,7 @@ final class Candidacy implements DefaultLeadership.Holder {
     private final Consumer<Failure> onFailure;
     private final BooleanSupplier isFutureDone;
     private final Signal finished = new Signal();
+    private final SerialExecutor listenerExecutor;
 
     /** Fires when the session has held a grant for one TTL without leading. */
     private final DeadlineTimer unusedGrantTimer;
@@ -65,6 +68,7 @@ final class Candidacy implements DefaultLeadership.Holder {
         this.onElected = onElected;
         this.onFailure = onFailure;
         this.isFutureDone = isFutureDone;
+        this.listenerExecutor = session.getContext().createSerialExecutor();
         this.unusedGrantTimer = new DeadlineTimer(session.getContext().getRuntime(), this::resignUnusedGrant);
     }
 
@@ -126,15 +130,16 @@ final class Candidacy implements DefaultLeadership.Holder {
         }
         if (session.canLead()) {
             markResponded();
-            leadership = new DefaultLeadership(
-                    session,
-                    new FencingToken(election, token),
-                    session.getContext().createSerialExecutor(),
-                    this);
+            leadership = new DefaultLeadership(session, new FencingToken(election, token), listenerExecutor, this);
             onElected.accept(leadership);
         } else {
             startUnusedGrantTimer();
         }
+    }
+
+    @Override
+    public CallbackQueue getCallbackQueue() {
+        return listenerExecutor;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
+import io.viewstamp.client.internal.concurrent.CallbackQueue;
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.concurrent.VoidFuture;
@@ -27,6 +28,9 @@ public final class DefaultLeadership implements Leadership {
     public interface Holder {
         /** Runs on the loop, before the loss callbacks are queued. */
         default void onLoss() {}
+
+        /** Returns the queue of the loss callbacks. */
+        CallbackQueue getCallbackQueue();
 
         /** Returns the reason for a callback that starts now. Runs on the listener executor. */
         default LossReason getReportedReason(LossReason reason) {
@@ -81,6 +85,7 @@ public final class DefaultLeadership implements Leadership {
         this.fencingToken = fencingToken;
         this.listenerExecutor = listenerExecutor;
         this.holder = holder;
+        session.addGrant(this);
     }
 
     @Override
@@ -168,6 +173,13 @@ public final class DefaultLeadership implements Leadership {
         reportLoss();
     }
 
+    /** Ends a grant that the cluster may give to another process without waiting, also one whose handoff is queued. */
+    public void expireGrant(LossReason reason) {
+        session.removeGrant(this);
+        endLeadership(reason);
+        context.expediteCallbacks(holder.getCallbackQueue());
+    }
+
     /** Requires that the leadership has been lost. */
     public LossReason getLossReason() {
         return getLoss().reason();
@@ -201,6 +213,7 @@ public final class DefaultLeadership implements Leadership {
     }
 
     public void finishWork() {
+        session.removeGrant(this);
         holder.onWorkStopped();
         startRelease();
     }

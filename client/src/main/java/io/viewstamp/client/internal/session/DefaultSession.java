@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,6 +64,9 @@ public final class DefaultSession implements Session {
     private final Map<String, Candidacy> candidacies = new LinkedHashMap<>();
 
     private final SessionShards shards;
+
+    /** Each grant of an election or a shard adds itself, and stays until it has expired or its callbacks have returned. */
+    private final Set<DefaultLeadership> grants = new LinkedHashSet<>();
 
     /**
      * By election, the latest grant without a kind that has arrived during a candidacy. It is that of a shard only if it
@@ -251,11 +255,21 @@ public final class DefaultSession implements Session {
     /** Returns true if the deadline is still ahead, and otherwise ends every leadership. */
     boolean checkDeadline(long nowNanos) {
         if (nowNanos >= deadlineNanos) {
-            List.copyOf(candidacies.values())
-                    .forEach(candidacy -> candidacy.loseLeadership(LossReason.DEADLINE_PASSED));
-            shards.loseShards(LossReason.DEADLINE_PASSED);
+            expireGrants(LossReason.DEADLINE_PASSED);
         }
         return nowNanos < deadlineNanos;
+    }
+
+    void addGrant(DefaultLeadership grant) {
+        grants.add(grant);
+    }
+
+    void removeGrant(DefaultLeadership grant) {
+        grants.remove(grant);
+    }
+
+    private void expireGrants(LossReason reason) {
+        List.copyOf(grants).forEach(grant -> grant.expireGrant(reason));
     }
 
     void extendDeadline(long firstSendNanos) {
@@ -330,7 +344,7 @@ public final class DefaultSession implements Session {
 
     /** Like {@link #releaseGrants}, but sends nothing if a close is about to end the grants too. */
     public void releaseGrantsUnlessClosing(Command command, LongConsumer onRevision, Signal released) {
-        if (isOpen() || shards.awaitsSuccessors()) {
+        if (isOpen() || shards.hasRunningGrants()) {
             releaseGrants(command, onRevision, released);
         } else {
             ended.addListener(released::fire);
@@ -382,7 +396,7 @@ public final class DefaultSession implements Session {
         }
         hasEnded = true;
         stopLeading(reason);
-        shards.loseShards(Objects.requireNonNull(stopReason.get()));
+        expireGrants(Objects.requireNonNull(stopReason.get()));
         shards.endPreparations();
         stopRenewing();
         ended.fire(
@@ -455,6 +469,7 @@ public final class DefaultSession implements Session {
         for (Candidacy candidacy : List.copyOf(candidacies.values())) {
             candidacy.loseLeadership(firstReason);
             candidacy.fail(createEndedFailure());
+            candidacy.withdraw();
         }
     }
 

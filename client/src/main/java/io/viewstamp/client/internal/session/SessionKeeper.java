@@ -83,6 +83,7 @@ public final class SessionKeeper {
             future.fail(Failures.CLIENT_CLOSED);
             return future;
         }
+        context.startLossThread();
         // A retry may return the stored result of the first attempt, so the TTL counts from before that attempt.
         long firstSendNanos = context.getNowNanos();
         ByteString secret = registrar == null ? ByteString.EMPTY : registrar.createSecret();

@@ -1,6 +1,5 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
@@ -31,8 +30,8 @@ public interface SessionShards {
 
     void endPreparations();
 
-    /** True if a close would go on serving shards until their successors have prepared them. */
-    boolean awaitsSuccessors();
+    /** True if a close would wait for the release of a shard. */
+    boolean hasRunningGrants();
 
     public void onReplaced(ReplacedMembership replaced);
 
@@ -41,8 +40,6 @@ public interface SessionShards {
 
     /** Starts work on the grants that arrived while the session's deadline had passed. */
     public void deliverGrants();
-
-    public void loseShards(LossReason reason);
 
     public void startLeave();
 

@@ -294,16 +294,23 @@ final class DefaultShardMembership implements ShardMembership {
         return leaving;
     }
 
-    Signal joinAfter(@Nullable DefaultShardMembership previous) {
+    boolean hasRunningGrants() {
+        return !runningHolders.isEmpty();
+    }
+
+    /** Runs {@code onStart} and sends the join once {@code previous} has left. */
+    Signal joinAfter(@Nullable DefaultShardMembership previous, Runnable onStart) {
         if (!join.getInstanceId().isEmpty()) {
             process = registry.selectProcessRecord(join.getInstanceId(), setId, session);
         }
         if (previous == null) {
+            onStart.run();
             sendJoinWithIdentity();
         } else {
             previousStopped = previous.createStoppedSignal();
             previous.left.addListener(failure -> {
                 tokenFloor = previous.tokenFloor;
+                onStart.run();
                 sendJoinWithIdentity();
             });
         }
@@ -361,7 +368,7 @@ final class DefaultShardMembership implements ShardMembership {
         }
         if (holder != null && holder.getOwnership().getToken() != token) {
             // The earlier grant has ended, so this is no handoff.
-            holder.getOwnership().endLeadership(LossReason.DEADLINE_PASSED);
+            holder.getOwnership().expireGrant(LossReason.DEADLINE_PASSED);
         } else if (holder != null && grant.getReleaseRequested()) {
             holder.getOwnership().endLeadership(LossReason.RELEASE_REQUESTED);
         }
@@ -400,10 +407,6 @@ final class DefaultShardMembership implements ShardMembership {
                     ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED,
                     new Signal());
         }
-    }
-
-    void loseShards(LossReason reason) {
-        holders.values().forEach(holder -> holder.getOwnership().endLeadership(reason));
     }
 
     private void sendJoinWithIdentity() {
@@ -537,7 +540,7 @@ final class DefaultShardMembership implements ShardMembership {
         leaving = true;
         awaitsSuccessors = false;
         continueLeave();
-        loseShards(reason);
+        holders.values().forEach(holder -> holder.getOwnership().endLeadership(reason));
     }
 
     /** Stops new grants while shards are being released, and leaves afterwards, unless a close will do that. */

@@ -1,5 +1,6 @@
 package io.viewstamp.client.internal.worker;
 
+import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PreparationList;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the preparations that the set asks of one membership, and reports their results. Confined to the loop. */
@@ -57,12 +59,41 @@ final class MemberPreparations {
             }
             endPreparation(shard);
             if (id != 0 && shard >= 0 && shard < Limits.MAX_SHARD_COUNT) {
-                ShardPreparation preparation = new ShardPreparation(membership, shard, id);
-                preparations.put(shard, preparation);
-                unstartedPreparations.add(preparation);
+                addPreparation(shard, id);
             }
         }
-        startPreparations();
+    }
+
+    /** Ends {@code preparation}, if it is current, and repeats it after the grant that another membership of the worker has received. */
+    void restartPreparation(ShardPreparation preparation) {
+        if (isCurrent(preparation)) {
+            endPreparation(preparation.shard);
+            addPreparation(preparation.shard, preparation.id);
+        }
+    }
+
+    private void addPreparation(int shard, long id) {
+        ShardPreparation preparation = new ShardPreparation(membership, shard, id);
+        preparations.put(shard, preparation);
+        ShardRegistry.Predecessors predecessors = membership.getRegistry().addPreparation(preparation);
+        // The worker has the state of a shard that it serves, and the set ends that grant only after this result.
+        if (predecessors.holders().stream()
+                .anyMatch(holder -> holder.getOwnership().isLeader())) {
+            addResult(preparation, true);
+        }
+        Signal.allOf(Stream.concat(predecessors.holders().stream(), predecessors.preparations().stream())
+                        .map(ShardCallbackQueue.Owner::getFinished)
+                        .toList())
+                .addListener(failure -> {
+                    if (isCurrent(preparation)) {
+                        unstartedPreparations.add(preparation);
+                        startPreparations();
+                    }
+                });
+    }
+
+    private boolean isCurrent(ShardPreparation preparation) {
+        return preparation.equals(preparations.get(preparation.shard));
     }
 
     void endPreparations() {
@@ -96,7 +127,7 @@ final class MemberPreparations {
         if (isPrepared) {
             lastPreparedNanos = membership.getSession().getContext().getNowNanos();
         }
-        if (preparation.equals(preparations.get(preparation.shard))) {
+        if (isCurrent(preparation)) {
             unsentResults.put(
                     preparation.shard,
                     ReportPreparationsRequest.Result.newBuilder()

@@ -2,7 +2,9 @@ package io.viewstamp.client.internal.worker;
 
 import static io.viewstamp.client.core.runtime.Durations.NEVER;
 
+import io.viewstamp.client.internal.concurrent.CallbackQueue;
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.spi.IoThreads;
 import java.util.ArrayDeque;
@@ -11,16 +13,22 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs callbacks of one listener in order and never at the same time: those of one shard, or those of all its shards in a
- * set if they are serial. It records when the running callback started, from which all timeouts count. Thread-safe.
+ * set if they are serial. Releases precede the other queued callbacks. It records when the running callback started, from which all timeouts count. Thread-safe.
  */
-final class ShardCallbackQueue {
+final class ShardCallbackQueue implements CallbackQueue {
     /** What a callback acts for, such as one grant. */
     interface Owner {
         DefaultShardMembership getMembership();
+
+        int getShard();
+
+        /** Fires when no callback of the owner runs or will run. */
+        Signal getFinished();
 
         /** True if the owner has been given up at its timeout, while its callback was running. */
         boolean isOverdue();
@@ -38,10 +46,13 @@ final class ShardCallbackQueue {
     /** When a callback of any queue of the client last returned. */
     private final AtomicLong lastReturnNanos;
 
-    /** A callback stays at the head until it has returned. */
-    private final Queue<Callback> callbacks = new ArrayDeque<>(2);
+    private final Queue<Callback> releases = new ArrayDeque<>(1);
+    private final Queue<Callback> otherCallbacks = new ArrayDeque<>(2);
 
-    /** When the callback at the head started; {@code NEVER} while it waits for a thread. */
+    /** Null while the queue is empty or waits for a thread. */
+    private @Nullable Callback runningCallback;
+
+    /** When {@link #runningCallback} started; otherwise {@code NEVER}. */
     private long startNanos = NEVER;
 
     private boolean hasThread;
@@ -63,13 +74,22 @@ final class ShardCallbackQueue {
     }
 
     void submitCallback(Owner owner, Runnable body) {
+        addCallback(otherCallbacks, new Callback(owner, body));
+    }
+
+    /** A grant must skip an {@code onAcquired} that is still queued. */
+    void submitRelease(Owner owner, Runnable body) {
+        addCallback(releases, new Callback(owner, body));
+    }
+
+    private void addCallback(Queue<Callback> callbacks, Callback callback) {
         synchronized (this) {
-            callbacks.add(new Callback(owner, body));
-            if (callbacks.size() > 1) {
+            callbacks.add(callback);
+            if (runningCallback != null || releases.size() + otherCallbacks.size() > 1) {
                 return;
             }
             if (context.hasSimulatedExecutor()) {
-                restartTimeout();
+                takeNextCallback();
             }
         }
         requestThread();
@@ -91,19 +111,28 @@ final class ShardCallbackQueue {
     }
 
     synchronized boolean isRunningCallbackOf(Owner owner) {
-        return startNanos != NEVER && callbacks.element().owner().equals(owner);
+        return runningCallback != null && runningCallback.owner().equals(owner);
     }
 
     synchronized boolean isRunningOverdueCallback() {
-        return startNanos != NEVER && callbacks.element().owner().isOverdue();
+        return runningCallback != null && runningCallback.owner().isOverdue();
     }
 
     /** Returns the owners of the running callback and of all queued ones. */
     synchronized List<Owner> listOwners() {
-        return callbacks.stream().map(Callback::owner).toList();
+        return Stream.concat(
+                        Stream.ofNullable(runningCallback), Stream.concat(releases.stream(), otherCallbacks.stream()))
+                .map(Callback::owner)
+                .toList();
     }
 
-    private void runCallbacks() {
+    @Override
+    public synchronized boolean isWaitingForThread() {
+        return !hasThread && !(releases.isEmpty() && otherCallbacks.isEmpty());
+    }
+
+    @Override
+    public void runCallbacks() {
         for (Callback callback = startFirstCallback(); callback != null; callback = startNextCallback()) {
             CURRENT_OWNER.set(callback.owner());
             SerialExecutor.runListener(callback.body());
@@ -112,18 +141,27 @@ final class ShardCallbackQueue {
     }
 
     private synchronized @Nullable Callback startFirstCallback() {
-        return hasThread ? null : startHeadCallback();
+        if (hasThread) {
+            return null;
+        }
+        if (runningCallback == null) {
+            takeNextCallback();
+        } else {
+            restartTimeout();
+        }
+        hasThread = runningCallback != null;
+        return runningCallback;
     }
 
     private synchronized @Nullable Callback startNextCallback() {
-        callbacks.remove();
         lastReturnNanos.set(context.getNowNanos());
-        return startHeadCallback();
+        takeNextCallback();
+        hasThread = runningCallback != null;
+        return runningCallback;
     }
 
-    private @Nullable Callback startHeadCallback() {
-        hasThread = !callbacks.isEmpty();
-        startNanos = hasThread ? context.getNowNanos() : NEVER;
-        return callbacks.peek();
+    private void takeNextCallback() {
+        runningCallback = releases.isEmpty() ? otherCallbacks.poll() : releases.poll();
+        startNanos = runningCallback == null ? NEVER : context.getNowNanos();
     }
 }

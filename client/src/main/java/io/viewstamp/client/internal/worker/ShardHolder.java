@@ -10,19 +10,23 @@ import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.internal.concurrent.CallbackQueue;
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.internal.session.DefaultLeadership;
+import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.ShardResignReason;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the listener for one grant of a shard: {@code onAcquired} after the last callback of the worker's earlier grants
- * of that shard, and then {@code onReleased}. Confined to the loop, except where stated.
+ * and preparations of that shard, and then {@code onReleased}. Confined to the loop, except where stated.
  *
  * <p>A grant on which work has started moves only after its release has returned or, with forced release, after its own
  * callback has run for the release timeout. Time in the queue never moves it.
@@ -56,6 +60,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     private final Signal stopped = new Signal();
 
     private final Signal finished = new Signal();
+    private final CountDownLatch lost = new CountDownLatch(1);
 
     /** Replaced each time that it fires, because the queue may make progress again. */
     private Signal hangDetected = new Signal();
@@ -79,7 +84,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         this.ownership = new DefaultLeadership(
                 membership.getSession(),
                 FencingToken.forShard(membership.getSetId().shardSet(), shard, token),
-                callback -> queue.submitCallback(this, callback),
+                callback -> queue.submitRelease(this, callback),
                 this);
         this.preparation = membership.getPreparations().findPreparation(shard);
         this.timer = new DeadlineTimer(context.getRuntime(), this::checkDeadline);
@@ -90,7 +95,8 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         return membership;
     }
 
-    int getShard() {
+    @Override
+    public int getShard() {
         return shard;
     }
 
@@ -110,9 +116,19 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         return stopped;
     }
 
-    /** Fires when no callback of this grant runs or will run. */
-    Signal getFinished() {
+    @Override
+    public Signal getFinished() {
         return finished;
+    }
+
+    /** Opens at the loss, without waiting for any callback. */
+    CountDownLatch getLost() {
+        return lost;
+    }
+
+    @Override
+    public CallbackQueue getCallbackQueue() {
+        return queue;
     }
 
     /** Fires when the release is next found to be blocked by a hung callback, which keeps this grant. */
@@ -144,16 +160,23 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     }
 
     void startWork() {
-        List<ShardHolder> predecessors = membership.getRegistry().addHolder(this).stream()
-                .filter(predecessor -> predecessor.membership.isSameWorker(membership))
+        ShardRegistry.Predecessors predecessors = membership.getRegistry().addHolder(this);
+        List<ShardHolder> holders = predecessors.holders();
+        List<ShardPreparation> otherPreparations = predecessors.preparations().stream()
+                .filter(other -> !other.equals(preparation))
                 .toList();
         // This grant proves that theirs have ended, although their session's timer may not have run yet.
-        predecessors.forEach(predecessor -> predecessor.ownership.endLeadership(LossReason.DEADLINE_PASSED));
-        Signal settled =
-                Signal.allOf(predecessors.stream().map(ShardHolder::getStopped).toList());
-        predecessors.forEach(predecessor -> predecessor.hangDetected.addListener(settled::fire));
+        holders.forEach(holder -> holder.ownership.expireGrant(LossReason.DEADLINE_PASSED));
+        otherPreparations.forEach(
+                other -> other.getMembership().getPreparations().restartPreparation(other));
+        Signal settled = Signal.allOf(Stream.concat(
+                        holders.stream().map(ShardHolder::getStopped),
+                        otherPreparations.stream().map(this::createDiscardedSignal))
+                .toList());
+        holders.forEach(holder -> holder.hangDetected.addListener(settled::fire));
         settled.addListener(failure -> {
-            if (predecessors.stream().anyMatch(predecessor -> !predecessor.finished.hasFired())
+            if (Stream.concat(holders.stream(), otherPreparations.stream())
+                            .anyMatch(predecessor -> !predecessor.getFinished().hasFired())
                     || queue.isRunningOverdueCallback()) {
                 failAcquisition();
             } else if (phase.compareAndSet(Phase.AWAITING_PREDECESSORS, Phase.QUEUED)) {
@@ -163,6 +186,20 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
                 checkPreparation(queuedNanos);
             }
         });
+    }
+
+    /** Returns a signal that fires when the ended preparation {@code other} has finished or hangs. */
+    private Signal createDiscardedSignal(ShardPreparation other) {
+        long timeoutNanos = other.isCallbackRunning()
+                ? Math.max(0, other.getDeadlineNanos() - context.getNowNanos())
+                : getHangTimeoutNanos();
+        Signal discarded = new Signal();
+        ClientLoop.Timer timeout = context.getRuntime().getLoop().schedule(() -> discarded.fire(null), timeoutNanos);
+        other.getFinished().addListener(failure -> {
+            timeout.cancel();
+            discarded.fire(null);
+        });
+        return discarded;
     }
 
     /** Another worker can serve a shard on which work has not started. */
@@ -175,6 +212,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     @Override
     public void onLoss() {
+        lost.countDown();
         if (phase.updateAndGet(current -> current == Phase.ACQUIRED ? current : Phase.CANCELLED) == Phase.ACQUIRED) {
             isReleasing = true;
             queuedNanos = context.getNowNanos();
@@ -207,12 +245,8 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     @Override
     public void onWorkStopped() {
-        if (!finished.hasFired()) {
-            timer.cancel();
-            membership.getRegistry().removeHolder(this);
-            membership.getRegistry().releaseQueue(membership, shard);
-            finished.fire(null);
-        }
+        timer.cancel();
+        finished.fire(null);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
@@ -19,6 +18,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PreparationList;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.ShardLoadReport;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +35,11 @@ public final class ShardMemberships implements SessionShards {
     private final DefaultSession session;
     private final ShardRegistry registry;
 
-    /** Keeps a membership after it has left, because its successor needs its token floor. */
+    /** By set, the membership that the cluster knows. It stays after its leave, until the next one sends its join. */
     private final Map<String, DefaultShardMembership> memberships = new LinkedHashMap<>();
+
+    /** By set, the membership of the last join. It waits until the earlier ones have left. */
+    private final Map<String, DefaultShardMembership> latestMemberships = new HashMap<>();
 
     private final LoadCursor loadCursor = new LoadCursor();
 
@@ -102,8 +105,8 @@ public final class ShardMemberships implements SessionShards {
     }
 
     @Override
-    public boolean awaitsSuccessors() {
-        return memberships.values().stream().anyMatch(DefaultShardMembership::awaitsSuccessors);
+    public boolean hasRunningGrants() {
+        return memberships.values().stream().anyMatch(DefaultShardMembership::hasRunningGrants);
     }
 
     @Override
@@ -128,13 +131,8 @@ public final class ShardMemberships implements SessionShards {
     }
 
     @Override
-    public void loseShards(LossReason reason) {
-        memberships.values().forEach(membership -> membership.loseShards(reason));
-    }
-
-    @Override
     public void startLeave() {
-        memberships.values().forEach(DefaultShardMembership::startLeave);
+        List.copyOf(memberships.values()).forEach(DefaultShardMembership::startLeave);
     }
 
     @Override
@@ -173,14 +171,14 @@ public final class ShardMemberships implements SessionShards {
         if (invalidName != null) {
             return membership.reject(invalidName);
         }
-        DefaultShardMembership previous = memberships.get(shardSet);
+        DefaultShardMembership previous = latestMemberships.get(shardSet);
         if (previous != null && !previous.isLeaving()) {
             return membership.reject(Failures.create(
                     FailureCode.ALREADY_EXISTS,
                     "session " + session.getId() + " is already a member of shard set '" + shardSet + "'"));
         }
-        memberships.put(shardSet, membership);
-        return membership.joinAfter(previous);
+        latestMemberships.put(shardSet, membership);
+        return membership.joinAfter(previous, () -> memberships.put(shardSet, membership));
     }
 
     /** Returns the shard of a joined set that has, or after a resize could have, the name {@code election}. */

@@ -1,6 +1,7 @@
 package io.viewstamp.client.internal.worker;
 
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,6 +27,7 @@ final class ShardPreparation implements ShardCallbackQueue.Owner {
     private final DefaultShardMembership membership;
     private final ShardCallbackQueue queue;
     private final long startNanos;
+    private final Signal finished = new Signal();
     private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.QUEUED);
 
     /** True from the submission of {@code onPrepare} until it has returned or has been skipped. */
@@ -52,6 +54,16 @@ final class ShardPreparation implements ShardCallbackQueue.Owner {
     @Override
     public DefaultShardMembership getMembership() {
         return membership;
+    }
+
+    @Override
+    public int getShard() {
+        return shard;
+    }
+
+    @Override
+    public Signal getFinished() {
+        return finished;
     }
 
     @Override
@@ -95,12 +107,15 @@ final class ShardPreparation implements ShardCallbackQueue.Owner {
 
     /** Call this once, after any {@code onAcquired} that may take over the state has been queued. */
     void end() {
-        phase.compareAndSet(Phase.QUEUED, Phase.ENDED);
+        if (phase.compareAndSet(Phase.QUEUED, Phase.ENDED)) {
+            finished.fire(null);
+            return;
+        }
         queue.submitCallback(this, () -> {
             if (phase.getAndSet(Phase.ENDED) == Phase.STARTED) {
                 SerialExecutor.runListener(() -> membership.getListener().onDiscard(shard));
             }
-            runOnLoop(() -> membership.getRegistry().releaseQueue(membership, shard));
+            runOnLoop(() -> finished.fire(null));
         });
     }
 

@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * What one client's shard memberships leave to later ones, also of other sessions: the grants whose last callback has
+ * What one client's shard memberships leave to later ones, also of other sessions: the grants and preparations whose last callback has
  * not returned, and the identity of each instance id. Confined to the loop.
  */
 public final class ShardRegistry {
     record SetId(String namespace, String shardSet) {}
+
+    /** The unfinished grants and preparations that one worker has of one shard. A later one starts no callback before they finish. */
+    record Predecessors(List<ShardHolder> holders, List<ShardPreparation> preparations) {}
 
     private record ShardId(SetId setId, int shard) {}
 
@@ -49,6 +52,7 @@ public final class ShardRegistry {
 
     private final ClientContext context;
     private final Map<ShardId, List<ShardHolder>> holdersByShard = new LinkedHashMap<>();
+    private final Map<ShardId, List<ShardPreparation>> preparationsByShard = new HashMap<>();
     private final Map<QueueId, SharedQueue> queues = new HashMap<>();
     private final AtomicLong lastCallbackReturnNanos = new AtomicLong();
     private long nextHangLogNanos;
@@ -78,7 +82,7 @@ public final class ShardRegistry {
         return selected;
     }
 
-    /** Returns the queue for the callbacks of {@code shard}, which is kept until a matching {@link #releaseQueue}. */
+    /** Returns the queue for the callbacks of {@code shard}, which is kept until the caller has been added and has finished. */
     ShardCallbackQueue retainQueue(DefaultShardMembership membership, int shard) {
         return queues.compute(
                         getQueueId(membership, shard),
@@ -88,7 +92,7 @@ public final class ShardRegistry {
                 .queue();
     }
 
-    void releaseQueue(DefaultShardMembership membership, int shard) {
+    private void releaseQueue(DefaultShardMembership membership, int shard) {
         queues.computeIfPresent(
                 getQueueId(membership, shard),
                 (id, shared) ->
@@ -107,21 +111,37 @@ public final class ShardRegistry {
         }
     }
 
-    /** Adds {@code holder} and returns the earlier holders of its shard. */
-    List<ShardHolder> addHolder(ShardHolder holder) {
-        List<ShardHolder> holders = holdersByShard.computeIfAbsent(getShardId(holder), key -> new ArrayList<>(1));
-        List<ShardHolder> predecessors = List.copyOf(holders);
-        holders.add(holder);
+    /** Adds {@code holder} until it has finished, and returns what precedes it. */
+    Predecessors addHolder(ShardHolder holder) {
+        return addOwner(holdersByShard, holder);
+    }
+
+    /** Adds {@code preparation} until it has finished, and returns what precedes it. */
+    Predecessors addPreparation(ShardPreparation preparation) {
+        return addOwner(preparationsByShard, preparation);
+    }
+
+    private <T extends ShardCallbackQueue.Owner> Predecessors addOwner(Map<ShardId, List<T>> ownersByShard, T owner) {
+        Predecessors predecessors =
+                new Predecessors(listSameWorker(holdersByShard, owner), listSameWorker(preparationsByShard, owner));
+        ShardId shardId = getShardId(owner);
+        List<T> owners = ownersByShard.computeIfAbsent(shardId, key -> new ArrayList<>(1));
+        owners.add(owner);
+        owner.getFinished().addListener(failure -> {
+            owners.remove(owner);
+            if (owners.isEmpty()) {
+                ownersByShard.remove(shardId);
+            }
+            releaseQueue(owner.getMembership(), owner.getShard());
+        });
         return predecessors;
     }
 
-    void removeHolder(ShardHolder holder) {
-        ShardId shardId = getShardId(holder);
-        List<ShardHolder> holders = Objects.requireNonNull(holdersByShard.get(shardId));
-        holders.remove(holder);
-        if (holders.isEmpty()) {
-            holdersByShard.remove(shardId);
-        }
+    private static <T extends ShardCallbackQueue.Owner> List<T> listSameWorker(
+            Map<ShardId, List<T>> ownersByShard, ShardCallbackQueue.Owner owner) {
+        return ownersByShard.getOrDefault(getShardId(owner), List.of()).stream()
+                .filter(other -> other.getMembership().isSameWorker(owner.getMembership()))
+                .toList();
     }
 
     /** Returns a signal that fires once every present grant is released by its listener or has timed out. */
@@ -168,7 +188,7 @@ public final class ShardRegistry {
                 membership.getOptions().hasParallelCallbacks() ? shard : ALL_SHARDS);
     }
 
-    private static ShardId getShardId(ShardHolder holder) {
-        return new ShardId(holder.getMembership().getSetId(), holder.getShard());
+    private static ShardId getShardId(ShardCallbackQueue.Owner owner) {
+        return new ShardId(owner.getMembership().getSetId(), owner.getShard());
     }
 }

@@ -9,7 +9,6 @@ import io.viewstamp.client.internal.session.DefaultLeadership;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +17,6 @@ final class ShardTask implements OwnedShard {
     private final ShardHolder holder;
     private final DefaultLeadership ownership;
     private final Namespace namespace;
-    private final CountDownLatch lost = new CountDownLatch(1);
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
 
     ShardTask(ShardHolder holder, Namespace namespace) {
@@ -58,7 +56,9 @@ final class ShardTask implements OwnedShard {
 
     @Override
     public boolean waitUntilLost(Duration timeout) throws InterruptedException {
-        return !isOwner() || lost.await(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS) || !isOwner();
+        return !isOwner()
+                || holder.getLost().await(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)
+                || !isOwner();
     }
 
     void startHandler(ShardHandler handler) {
@@ -68,8 +68,7 @@ final class ShardTask implements OwnedShard {
     }
 
     /** Must follow the loss. An interrupt does not end the wait, because the shard moves after it. */
-    void stopHandler() {
-        lost.countDown();
+    void waitForHandler() {
         finished.join();
     }
 

@@ -90,7 +90,7 @@ public final class WorkerRunner implements ShardListener {
     public void onReleased(int shard) {
         ShardTask task = tasksByShard.remove(shard);
         if (task != null) {
-            task.stopHandler();
+            task.waitForHandler();
         }
     }
 
