@@ -30,10 +30,20 @@ public final class RequestThrottle {
     /** A client pauses all its writes for the retry delay, also a resignation. */
     private static final int MAX_RETRY_DELAY_MILLIS = 100;
 
+    private record WaitingRequest(OpenRequest open, boolean needsToken) {}
+
+    /** The waiting requests of one client. The first of them needs a token. */
+    private static final class Backlog {
+        final ArrayDeque<WaitingRequest> requests = new ArrayDeque<>();
+
+        /** The requests that were admitted before their turns, which the client's next turns pay for. */
+        int owedTokenCount;
+    }
+
     private final String limitName;
     private final LongSupplier clock;
     private final Consumer<OpenRequest> output;
-    private final SequencedMap<Object, ArrayDeque<OpenRequest>> backlogsByClient = new LinkedHashMap<>();
+    private final SequencedMap<Object, Backlog> backlogsByClient = new LinkedHashMap<>();
 
     /** 0 without a limit. */
     private long requestsPerSecond;
@@ -67,17 +77,29 @@ public final class RequestThrottle {
     }
 
     public void addRequest(OpenRequest request, Object client) {
-        backlogsByClient.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(request);
+        backlogsByClient.computeIfAbsent(client, _ -> new Backlog()).requests.add(new WaitingRequest(request, true));
         admitRequests();
     }
 
-    /** Admits the waiting requests of {@code client} without tokens, because an unlimited one must follow them. */
-    public void releaseClient(Object client) {
-        ArrayDeque<OpenRequest> backlog = backlogsByClient.remove(client);
-        if (backlog != null) {
-            chargeDebt(backlog.size());
-            backlog.forEach(output);
+    /**
+     * Keeps the order of a request that needs no token, and returns false if it may proceed at once. The waiting requests
+     * of {@code client} then precede it without tokens, unless the client has yet to pay for earlier ones.
+     */
+    public boolean tryDelayUnlimitedRequest(OpenRequest request, Object client) {
+        Backlog backlog = backlogsByClient.get(client);
+        if (backlog == null || backlog.requests.isEmpty()) {
+            return false;
         }
+        if (backlog.owedTokenCount > 0) {
+            backlog.requests.add(new WaitingRequest(request, false));
+            return true;
+        }
+        while (!backlog.requests.isEmpty()) {
+            WaitingRequest waiting = backlog.requests.remove();
+            backlog.owedTokenCount += waiting.needsToken() ? 1 : 0;
+            output.accept(waiting.open());
+        }
+        return false;
     }
 
     /** Takes the tokens for requests that were admitted without one. */
@@ -97,16 +119,22 @@ public final class RequestThrottle {
     public void tick() {
         admitRequests();
         long nowNanos = clock.getAsLong();
-        for (Iterator<ArrayDeque<OpenRequest>> backlogs =
-                        backlogsByClient.values().iterator();
-                backlogs.hasNext(); ) {
-            ArrayDeque<OpenRequest> backlog = backlogs.next();
-            OpenRequest first = backlog.getFirst();
+        for (Iterator<Backlog> backlogs = backlogsByClient.values().iterator(); backlogs.hasNext(); ) {
+            Backlog backlog = backlogs.next();
+            if (backlog.requests.isEmpty()) {
+                continue;
+            }
+            OpenRequest first = backlog.requests.getFirst().open();
             // The writes behind a refused one would be out of order.
             if (nowNanos - first.arrivalNanos > Math.min(MAX_WAIT_NANOS, first.getTimeoutNanos() / 2)) {
-                backlogs.remove();
+                if (backlog.owedTokenCount == 0) {
+                    backlogs.remove();
+                }
                 Failure refusal = createRefusal(nowNanos);
-                backlog.forEach(request -> request.caller.sendFailure(request.request.id(), refusal));
+                while (!backlog.requests.isEmpty()) {
+                    OpenRequest request = backlog.requests.remove().open();
+                    request.caller.sendFailure(request.request.id(), refusal);
+                }
             }
         }
     }
@@ -114,18 +142,34 @@ public final class RequestThrottle {
     private void admitRequests() {
         while (!backlogsByClient.isEmpty()
                 && (requestsPerSecond == 0 || fullNanos - clock.getAsLong() <= BURST_NANOS)) {
-            Map.Entry<Object, ArrayDeque<OpenRequest>> turn = backlogsByClient.pollFirstEntry();
-            OpenRequest request = turn.getValue().remove();
-            if (!turn.getValue().isEmpty()) {
-                backlogsByClient.put(turn.getKey(), turn.getValue());
+            Map.Entry<Object, Backlog> turn = backlogsByClient.pollFirstEntry();
+            Backlog backlog = turn.getValue();
+            if (backlog.owedTokenCount > 0) {
+                backlog.owedTokenCount--;
+                takeTokens(1);
+            } else {
+                do {
+                    admitRequest(backlog.requests.remove());
+                } while (!backlog.requests.isEmpty()
+                        && !backlog.requests.getFirst().needsToken());
             }
-            if (request.open) {
-                int requestCount = request.request instanceof GetBatch batch ? batch.getSize() : 1;
-                takeTokens(requestCount);
-                admittedCount += requestCount;
-                output.accept(request);
+            if (backlog.owedTokenCount > 0 || !backlog.requests.isEmpty()) {
+                backlogsByClient.put(turn.getKey(), backlog);
             }
         }
+    }
+
+    private void admitRequest(WaitingRequest waiting) {
+        OpenRequest request = waiting.open();
+        if (!request.open) {
+            return;
+        }
+        if (waiting.needsToken()) {
+            int requestCount = request.request instanceof GetBatch batch ? batch.getSize() : 1;
+            takeTokens(requestCount);
+            admittedCount += requestCount;
+        }
+        output.accept(request);
     }
 
     private void takeTokens(long count) {

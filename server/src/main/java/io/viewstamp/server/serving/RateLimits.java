@@ -43,10 +43,7 @@ final class RateLimits {
             writes.addRequest(open, clientId);
             return true;
         }
-        if (clientId != 0) {
-            writes.releaseClient(clientId);
-        }
-        return false;
+        return clientId != 0 && writes.tryDelayUnlimitedRequest(open, clientId);
     }
 
     /** A backup has charged the reads that it forwards. */

@@ -58,6 +58,23 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     }
 
     @Test
+    void deletionsLetNoPutsOfTheirClientBypassTheWriteRate() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(RATE));
+        ScriptedClient light = new ScriptedClient(cluster, "light");
+
+        ClosedLoop queueLoad = new ClosedLoop(
+                32, () -> client.namespace.putAsync("job", "").thenCompose(_ -> client.namespace.deleteAsync("job")));
+        ClosedLoop lightLoad = new ClosedLoop(4, () -> light.namespace.putAsync("light", ""));
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat((queueLoad.getSuccessCount() + lightLoad.getSuccessCount()) / DURATION_SECONDS)
+                .isBetween(RATE * 9 / 10, RATE * 11 / 10);
+        assertThat(List.of(queueLoad, lightLoad))
+                .allMatch(load -> load.getSuccessCount() / DURATION_SECONDS > RATE / 3);
+    }
+
+    @Test
     void readRateAppliesToAllMembersTogether() {
         startCluster(NodeOptions.DEFAULT.withSpreadConnectionCount(1));
         configure(NamespaceConfiguration.newBuilder().setReadsPerSecond(RATE));
