@@ -54,6 +54,7 @@ type command struct {
 	PreparationTimeoutMillis int    `json:"preparation_timeout_ms"`
 	LeaveTimeoutMillis       *int   `json:"leave_timeout_ms"`
 	KeyHashing               bool   `json:"key_hashing"`
+	NoKeyHashing             bool   `json:"no_key_hashing"`
 	Prepare                  bool   `json:"prepare"`
 	Zone                     string `json:"zone"`
 	Version                  string `json:"version"`

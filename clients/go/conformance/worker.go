@@ -41,6 +41,7 @@ func (a *adapter) startJoin(c *command) completion {
 		ReleaseTimeout:     convertMillis(c.ReleaseTimeoutMillis),
 		PreparationTimeout: convertMillis(c.PreparationTimeoutMillis),
 		KeyHashing:         c.KeyHashing,
+		NoKeyHashing:       c.NoKeyHashing,
 		Zone:               c.Zone,
 		Version:            c.Version,
 	}

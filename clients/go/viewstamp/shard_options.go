@@ -62,6 +62,9 @@ type ShardOptions struct {
 	// KeyHashing declares that the worker maps keys to shards with [GetShardIndex] and the join's count.
 	// While the set has workers or grants, it then refuses a resize and any join with another count.
 	KeyHashing bool
+	// NoKeyHashing declares that the worker maps no keys to shards with the join's count.
+	// Workers with different counts can be in a set together only if all declare this.
+	NoKeyHashing bool
 	// PreparationTimeout is how long the worker may take to complete its next preparation. The default is 60 s.
 	PreparationTimeout time.Duration
 	// LeaveTimeout is how long a leave or a close goes on serving the shards whose successors are still preparing.
@@ -103,6 +106,7 @@ func (o *ShardOptions) encode() *wire.JoinShardSetRequest {
 		AcceptsResize:            !o.DisableResize,
 		ReleaseTimeoutMillis:     o.ReleaseTimeout.Milliseconds(),
 		HashesKeys:               o.KeyHashing,
+		HashesNoKeys:             o.NoKeyHashing,
 		PreparationTimeoutMillis: o.PreparationTimeout.Milliseconds(),
 		Zone:                     o.Zone,
 		Version:                  o.Version,

@@ -196,6 +196,7 @@ const handlers = {
       weight: command.weight,
       maxShards: command.max_shards,
       keyHashing: command.key_hashing,
+      noKeyHashing: command.no_key_hashing,
       releaseTimeoutMs: command.release_timeout_ms,
       preparationTimeoutMs: command.preparation_timeout_ms,
       leaveTimeoutMs: command.leave_timeout_ms,

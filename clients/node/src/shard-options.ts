@@ -60,6 +60,11 @@ export interface ShardOptions extends CallOptions {
    * or grants, it then refuses a resize and any join with another count.
    */
   keyHashing?: boolean | undefined;
+  /**
+   * Declares that the worker maps no keys to shards with the join's count. Workers with different counts can be in a set
+   * together only if all declare this.
+   */
+  noKeyHashing?: boolean | undefined;
   /** How long the worker may take to complete its next preparation. The default is 60,000. */
   preparationTimeoutMs?: number | undefined;
   /**
@@ -115,6 +120,7 @@ export function completeOptions(options: ShardOptions, listener: ShardListener):
     "forcedRelease",
     "acceptsResize",
     "keyHashing",
+    "noKeyHashing",
     "preparationTimeoutMs",
     "leaveTimeoutMs",
     "zone",
@@ -124,7 +130,10 @@ export function completeOptions(options: ShardOptions, listener: ShardListener):
   ]);
   const getTimeout = (name: keyof ShardOptions & `${string}TimeoutMs`, defaultMs: number, minimumMs: number): number =>
     checkInteger(name, options[name] ?? defaultMs, minimumMs, MAX_SHARD_TIMEOUT_MS);
-  const getFlag = (name: "forcedRelease" | "acceptsResize" | "keyHashing", defaultValue: boolean): boolean => {
+  const getFlag = (
+    name: "forcedRelease" | "acceptsResize" | "keyHashing" | "noKeyHashing",
+    defaultValue: boolean,
+  ): boolean => {
     const value = options[name] ?? defaultValue;
     return typeof value === "boolean" ? value : rejectArgument(name, value, "a boolean");
   };
@@ -149,6 +158,7 @@ export function completeOptions(options: ShardOptions, listener: ShardListener):
       acceptsResize: getFlag("acceptsResize", true),
       releaseTimeoutMillis: BigInt(releaseTimeoutMs),
       hashesKeys: getFlag("keyHashing", false),
+      hashesNoKeys: getFlag("noKeyHashing", false),
       prepares,
       preparationTimeoutMillis: BigInt(preparationTimeoutMs),
       zone: checkString("zone", options.zone ?? ""),

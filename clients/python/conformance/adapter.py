@@ -269,6 +269,7 @@ class Adapter:
             max_shards=command.get("max_shards"),
             weight=command.get("weight", 1),
             key_hashing=command.get("key_hashing", False),
+            no_key_hashing=command.get("no_key_hashing", False),
             release_timeout=command.get("release_timeout_ms", 30_000) / 1000,
             preparation_timeout=command.get("preparation_timeout_ms", 60_000) / 1000,
             leave_timeout=None if leave_timeout_ms is None else leave_timeout_ms / 1000,

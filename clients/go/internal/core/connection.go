@@ -19,7 +19,7 @@ import (
 
 const (
 	protocolVersion = 1
-	featureLevel    = 4
+	featureLevel    = 5
 	keyHashingLevel = 4
 
 	handshakeTimeout = 10 * time.Second

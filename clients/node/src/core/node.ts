@@ -8,7 +8,7 @@ import type { Pool } from "./pool.js";
 
 export const TICK_INTERVAL_MS = 10;
 const PROTOCOL_VERSION = 1;
-const FEATURE_LEVEL = 4;
+const FEATURE_LEVEL = 5;
 const IDLE_PING_DELAY_MS = 1000;
 /** After this time without an answer to a ping, the streams move to another member. */
 const STREAM_PING_TIMEOUT_MS = 400;

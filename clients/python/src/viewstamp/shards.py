@@ -41,6 +41,8 @@ class ShardOptions:
     """Whether the worker takes indexes beyond the count with which it has joined."""
     key_hashing: bool = False
     """Whether the worker maps keys to shards with that count. The set then refuses any other."""
+    no_key_hashing: bool = False
+    """Declares that it maps no keys with that count. Only such workers may differ in counts."""
     preparation_timeout: float = 60
     """How long the worker may take to complete its next preparation."""
     leave_timeout: float | None = None

@@ -20,7 +20,7 @@ from viewstamp.errors import InvalidArgumentError, UnavailableError
 from viewstamp.tls import Tls, TlsState
 
 PROTOCOL_VERSION = 1
-FEATURE_LEVEL = 4
+FEATURE_LEVEL = 5
 
 _HANDSHAKE_TIMEOUT_SECONDS = 10
 _IDLE_PING_SECONDS = 1

@@ -34,7 +34,7 @@ SHARD_RESIGN_REASON_RELEASE_TIMED_OUT: ShardResignReason
 SHARD_RESIGN_REASON_DECLINED: ShardResignReason
 
 class JoinShardSetRequest(_message.Message):
-    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process", "hashes_keys", "prepares", "preparation_timeout_millis", "zone", "version")
+    __slots__ = ("shard_set", "shard_count", "session", "value", "instance_id", "incarnation", "rejoin_timeout_millis", "weight", "max_shards", "accepts_resize", "release_timeout_millis", "start_micros", "started_elsewhere", "process", "hashes_keys", "hashes_no_keys", "prepares", "preparation_timeout_millis", "zone", "version")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -50,6 +50,7 @@ class JoinShardSetRequest(_message.Message):
     STARTED_ELSEWHERE_FIELD_NUMBER: _ClassVar[int]
     PROCESS_FIELD_NUMBER: _ClassVar[int]
     HASHES_KEYS_FIELD_NUMBER: _ClassVar[int]
+    HASHES_NO_KEYS_FIELD_NUMBER: _ClassVar[int]
     PREPARES_FIELD_NUMBER: _ClassVar[int]
     PREPARATION_TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
@@ -69,11 +70,12 @@ class JoinShardSetRequest(_message.Message):
     started_elsewhere: bool
     process: ProcessIdentity
     hashes_keys: bool
+    hashes_no_keys: bool
     prepares: bool
     preparation_timeout_millis: int
     zone: str
     version: str
-    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ..., hashes_keys: bool = ..., prepares: bool = ..., preparation_timeout_millis: _Optional[int] = ..., zone: _Optional[str] = ..., version: _Optional[str] = ...) -> None: ...
+    def __init__(self, shard_set: _Optional[str] = ..., shard_count: _Optional[int] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., value: _Optional[bytes] = ..., instance_id: _Optional[str] = ..., incarnation: _Optional[int] = ..., rejoin_timeout_millis: _Optional[int] = ..., weight: _Optional[int] = ..., max_shards: _Optional[int] = ..., accepts_resize: bool = ..., release_timeout_millis: _Optional[int] = ..., start_micros: _Optional[int] = ..., started_elsewhere: bool = ..., process: _Optional[_Union[ProcessIdentity, _Mapping]] = ..., hashes_keys: bool = ..., hashes_no_keys: bool = ..., prepares: bool = ..., preparation_timeout_millis: _Optional[int] = ..., zone: _Optional[str] = ..., version: _Optional[str] = ...) -> None: ...
 
 class ProcessIdentity(_message.Message):
     __slots__ = ("id", "number", "start_generation", "predecessor_id")

@@ -108,6 +108,7 @@ class Session:
             weight=options.weight,
             max_shards=options.max_shards,
             hashes_keys=options.key_hashing,
+            hashes_no_keys=options.no_key_hashing,
             accepts_resize=options.resize_accepted,
             release_timeout_millis=max(1, round(options.release_timeout * 1000)),
             prepares=overrides_on_prepare(listener),

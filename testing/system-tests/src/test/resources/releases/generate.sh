@@ -17,7 +17,7 @@ export VIEWSTAMP_ENDPOINTS=127.0.0.1:$port ETCDCTL_ENDPOINTS=127.0.0.1:$((port +
 
 class_path=$scratch/classes:$(find "$checkout"/.build/*/cli -name '*.jar' | paste -sd :)
 javac -proc:none -cp "$class_path" -d "$scratch/classes" \
-  "$releases"/../../java/io/viewstamp/testkit/release/{LogReplay,RandomLogWriter,GrantHolder}.java
+  "$releases"/../../java/io/viewstamp/testkit/release/{LogReplay,RandomLogWriter,RandomShardPlans,GrantHolder}.java
 
 run_class() {
   java -cp "$class_path" "@$(find "$checkout"/.build/*/common.options | head -1)" "io.viewstamp.testkit.release.$1" "${@:2}"
@@ -52,13 +52,21 @@ write_state() {
   --etcd-base-port $((port + 2)) &
 pids+=($!)
 until "$viewstamp" put ready yes; do sleep 1; done
+"$viewstamp" backup --follow "$scratch/continuous" &
+follower=$!
+pids+=("$follower")
 write_state checkpointed
 # More than 1 MiB of log causes a checkpoint.
 head -c 600000 /dev/zero >"$scratch/filler"
 for _ in 1 2 3; do "$viewstamp" put filler --value-file "$scratch/filler"; done
-etcdctl compact "$("$viewstamp" delete filler)"
+earlier_revision=$("$viewstamp" delete filler)
+# The follower must read the changes before their compaction.
+sleep 3
+etcdctl compact "$earlier_revision"
 sleep 3
 write_state logged
+"$viewstamp" namespace set-quota default --quota-bytes 123456789
+"$viewstamp" shards configure logged-routes --max-moves 7
 "$viewstamp" backup "$output/node.backup"
 "$viewstamp" restore "$output/node.backup" -n restored
 "$viewstamp" namespace create deleted
@@ -74,9 +82,18 @@ for query in "${queries[@]}"; do
   read -ra arguments <<<"$query"
   "$viewstamp" "${arguments[@]}"
 done >"$output/queries.txt"
-kill -KILL "${pids[@]}"
+kill -KILL "$follower"
+"$viewstamp" restore "$scratch/continuous" -n latest
+"$viewstamp" restore "$scratch/continuous" -n earlier --at-revision "$earlier_revision"
+{
+  echo "$earlier_revision"
+  "$viewstamp" list --json -n earlier
+  "$viewstamp" list --json -n latest
+} >"$output/continuous.txt"
+kill -KILL "${pids[@]}" || true
 wait || true
 
+jar --create --no-manifest --file "$output/continuous.zip" -C "$scratch/continuous" default.history
 jar --create --no-manifest --file "$output/node.zip" -C "$scratch/data" n1
 run_class LogReplay "$scratch/data/n1" >"$output/node.checksums"
 run_class RandomLogWriter "$output/random-logs.gz" "$feature_level"

@@ -20,6 +20,7 @@ public final class ShardOptions {
     private boolean resizeAccepted = true;
     private boolean forcedRelease = true;
     private boolean keyHashing;
+    private boolean noKeyHashing;
     private Optional<Boolean> preparation = Optional.empty();
     private Duration preparationTimeout = Duration.ofMillis(Limits.DEFAULT_PREPARATION_TIMEOUT_MILLIS);
     private Optional<Duration> leaveTimeout = Optional.empty();
@@ -96,6 +97,18 @@ public final class ShardOptions {
 
     public boolean hasKeyHashing() {
         return keyHashing;
+    }
+
+    /**
+     * Declares that the worker maps no keys to shards with the join's shard count. Workers with different counts can be in
+     * a set together only if all declare this. Default: false.
+     */
+    public ShardOptions withNoKeyHashing(boolean declared) {
+        return copyWith(copy -> copy.noKeyHashing = declared);
+    }
+
+    public boolean hasNoKeyHashing() {
+        return noKeyHashing;
     }
 
     /**
@@ -201,6 +214,7 @@ public final class ShardOptions {
         copy.resizeAccepted = resizeAccepted;
         copy.forcedRelease = forcedRelease;
         copy.keyHashing = keyHashing;
+        copy.noKeyHashing = noKeyHashing;
         copy.preparation = preparation;
         copy.preparationTimeout = preparationTimeout;
         copy.leaveTimeout = leaveTimeout;

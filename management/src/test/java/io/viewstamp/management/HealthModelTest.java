@@ -69,6 +69,16 @@ class HealthModelTest {
     }
 
     @Test
+    void busyNodeOfThePreviousReleaseIsNotSick() {
+        startBusyCluster(0.4);
+        cluster.getNode(1).omitsLoopLoad = true;
+        cluster.getNode(1).cpuShare = 0.95;
+        cluster.getNode(1).loopDelayNanos = DELAY_NANOS;
+
+        assertNoVerdictOrMoveDuring(ofSeconds(20));
+    }
+
+    @Test
     void sickBackupIsReplacedOnlyAfterTheTimeoutAndGetsNoReplicaWhileItIsSick() {
         startCluster(7);
         cluster.getNode(1).manager.handOver(() -> {});

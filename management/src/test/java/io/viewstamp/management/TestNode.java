@@ -1,6 +1,8 @@
 package io.viewstamp.management;
 
 import io.viewstamp.management.node.GossipManager;
+import io.viewstamp.management.transport.Codec;
+import io.viewstamp.management.wire.Envelope;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -35,6 +37,9 @@ final class TestNode implements ManagerHost {
     long syncStallNanos;
     long capacityBytes = 1L << 50;
     long loopStallNanos;
+    /** As a node of release 0.4.0. */
+    boolean omitsLoopLoad;
+
     long loopDelayNanos;
     boolean loading;
     boolean saturated;
@@ -152,7 +157,8 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
-    public void sendMessageToAddress(String peerAddress, byte[] message) {
+    public void sendMessageToAddress(String peerAddress, byte[] encoded) {
+        byte[] message = omitsLoopLoad ? removeLoopLoad(encoded) : encoded;
         sentMessageCount++;
         sentBytes += message.length;
         contactedAddresses.add(peerAddress);
@@ -163,6 +169,14 @@ final class TestNode implements ManagerHost {
             receiver.scheduleInRun(
                     delayNanos, receiver.unreadMessages, () -> receiver.manager.onMessage(name, message));
         }
+    }
+
+    private static byte[] removeLoopLoad(byte[] message) {
+        Envelope.Builder envelope = Codec.decode(Envelope.parser(), message).toBuilder();
+        if (envelope.hasHeartbeat()) {
+            envelope.getHeartbeatBuilder().clearLoopLoad();
+        }
+        return Codec.encode(envelope.build());
     }
 
     @Override

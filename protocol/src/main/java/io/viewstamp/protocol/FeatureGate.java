@@ -42,6 +42,14 @@ public final class FeatureGate {
         return request.hasListElections() ? FeatureLevel.ELECTION_LISTS : FeatureLevel.INITIAL;
     }
 
+    /** Returns the lowest level of a client that may be sent {@code reason}. The Java client of 0.4.0 throws at an unknown one. */
+    public static int getRequiredLevel(FailureReason reason) {
+        return switch (reason) {
+            case FAILURE_REASON_UNSPECIFIED, REQUEST_TOO_LARGE, DUPLICATE_KEY, BUDGET_EXHAUSTED -> FeatureLevel.INITIAL;
+            default -> FeatureLevel.LIMIT_REASONS;
+        };
+    }
+
     private static boolean usesManagedShardSets(Command command) {
         return switch (command.getBodyCase()) {
             case START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, MANAGE_SHARD_SET -> true;

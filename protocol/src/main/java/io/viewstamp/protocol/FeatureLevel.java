@@ -150,6 +150,12 @@ public final class FeatureLevel {
     /** A node confirms the views of all its backups with one message. */
     public static final int LINK_ROUNDS = 5;
 
+    /** A client of this level knows the failure reasons RATE_LIMITED and CLIENT_LIMITED. */
+    public static final int LIMIT_REASONS = 5;
+
+    /** Members of a shard set have different counts only if all have declared that they hash no keys. */
+    public static final int SINGLE_JOIN_COUNT = 5;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node of {@code ownLevel} works. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ByteBufferBackingArray")
 record Manifest(int version, String nodeName, List<WalRun> inheritedRuns, WalRun run) {
-    /** The only version that release 0.3.0 reads. */
+    /** The only version that releases before 0.5.0 read. */
     static final int INITIAL_VERSION = 1;
 
     /** Adds inherited runs and {@link WalRecord.Verdict}. */

@@ -171,8 +171,8 @@ public final class Storage implements Closeable {
     }
 
     /**
-     * Lets later starts leave the logs where they are. That raises the directory's format version for good, so release
-     * 0.3.0 refuses it afterwards. Calls after the first are cheap.
+     * Lets later starts leave the logs where they are. That raises the directory's format version for good, so releases
+     * before 0.5.0 refuse it afterwards. Calls after the first are cheap.
      */
     public void enableInheritance() {
         if (!isInheritanceEnabled) {

@@ -89,7 +89,7 @@ public final class ImportCommand extends AdminCommand {
         }
     }
 
-    /** A node of release 0.3.0 would run the import as a restore, which ignores leases and deletions. */
+    /** A node before release 0.5.0 would run the import as a restore, which ignores leases and deletions. */
     private static void requireImportSupport(Admin admin) {
         List<String> nodes = KnownNodes.listOutdated(admin, FeatureLevel.SEQUENCED_IMPORTS);
         if (!nodes.isEmpty()) {

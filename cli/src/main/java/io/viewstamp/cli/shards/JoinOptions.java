@@ -57,6 +57,11 @@ final class JoinOptions {
     boolean keyHashing;
 
     @Option(
+            names = "--no-key-hashing",
+            description = "COMMAND maps no keys to shards with --shards. Only such workers may have different counts.")
+    boolean noKeyHashing;
+
+    @Option(
             names = "--ttl",
             paramLabel = "DURATION",
             description = "How long after this process fails its shards move. Default: 10s.")
@@ -125,10 +130,14 @@ final class JoinOptions {
         if (workerName.isEmpty()) {
             throw CommandException.ofUsage("--worker is empty");
         }
+        if (keyHashing && noKeyHashing) {
+            throw CommandException.ofUsage("--key-hashing excludes --no-key-hashing");
+        }
         ShardOptions options = createHandoffOptions()
                 .withWeight(checkRange("--weight", weight, 1, Limits.MAX_WORKER_WEIGHT))
                 .withRejoinTimeout(rejoinTimeout)
                 .withKeyHashing(keyHashing)
+                .withNoKeyHashing(noKeyHashing)
                 // A shard moves only once COMMAND has answered or ended. After a pause, any timer could precede that.
                 .withForcedRelease(false)
                 .withReleaseTimeout(releaseTimeout.plus(KILL_DURATION));

@@ -83,7 +83,7 @@ public final class FailureDetector {
         /** The result of the peer's {@link #computeTypicalDelay}; negative if it reports none. */
         long reportedDelayNanos = -1;
 
-        /** Null for a node of 0.3.0. */
+        /** Null for a node before 0.5.0. */
         @Nullable
         LoopLoad load;
 

@@ -92,6 +92,7 @@ final class PeerObserver {
         ProcessDelays delays = record.getDelays();
         delays.probes.onHeartbeat(nowNanos);
         delays.load = heartbeat.getLoopLoad();
+        delays.reportsLoad = heartbeat.hasLoopLoad();
         long syncNanos = delays.syncSamples.extractDurationNanos(heartbeat);
         if (syncNanos >= 0) {
             delays.syncs.addDelay(syncNanos);
@@ -166,7 +167,10 @@ final class PeerObserver {
             delays.sustainedRate += (delays.load.getEventsPerSecond() - delays.sustainedRate) / RATE_SMOOTHING_DIVISOR;
         } else {
             surging = isLoadSurging(record);
-            slow = !surging && exceedsOtherPeers(record, delayNanos) && !isExplainedByBusyLoops(record, delayNanos);
+            slow = delays.reportsLoad
+                    && !surging
+                    && exceedsOtherPeers(record, delayNanos)
+                    && !isExplainedByBusyLoops(record, delayNanos);
         }
         delays.backlogSampleCount = !slow && delayNanos > BACKLOG_DELAY_NANOS ? delays.backlogSampleCount + 1 : 0;
         if (delays.backlogSampleCount >= (surging ? 1 : MIN_BACKLOG_SAMPLE_COUNT)) {

@@ -42,6 +42,9 @@ final class PeerRecord {
         final SyncSamples syncSamples = new SyncSamples();
         LoopLoad load = LoopLoad.getDefaultInstance();
 
+        /** False for a node before 0.5.0, whose late responses cannot be told from those of an overloaded node. */
+        boolean reportsLoad;
+
         /** The moving average of the event rates at which the peer has responded promptly. */
         long sustainedRate;
 

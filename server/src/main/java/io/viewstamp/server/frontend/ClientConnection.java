@@ -6,6 +6,7 @@ import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureGate;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.MessageShape;
@@ -428,7 +429,19 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
         if (timer != null) {
             timer.onResponse(response, loop.getNanoTime());
         }
-        responses.send(response);
+        responses.send(
+                featureLevel < FeatureLevel.CURRENT && response.getFailureCode() != null
+                        ? clearUnknownReason(response)
+                        : response);
+    }
+
+    private ClientResponse clearUnknownReason(ClientResponse response) {
+        Response.Builder message = response.toMessage().toBuilder();
+        if (FeatureGate.getRequiredLevel(message.getFailure().getReason()) <= featureLevel) {
+            return response;
+        }
+        message.getFailureBuilder().clearReason();
+        return ClientResponse.fromMessage(message.build());
     }
 
     @Override

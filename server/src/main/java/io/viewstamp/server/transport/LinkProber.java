@@ -23,7 +23,7 @@ final class LinkProber {
                     transport.getControlLoop(),
                     () -> transport.getListener().onLinkProbeResponse(node, probe.getSentNanos()));
         } else {
-            send(node, probe.toBuilder().setResponse(true));
+            send(node, probe.toBuilder().setResponse(true).setSaturated(true));
         }
     }
 

@@ -40,6 +40,7 @@ public final class ManagedShardSet extends ShardSet {
     final WorkerTable workers = new WorkerTable(this);
     public final Preparations preparations = new Preparations(this);
     final Takeovers takeovers = new Takeovers(this);
+    final JoinCounts joinCounts = new JoinCounts(this);
     ShardAssignment assignment = table.createAssignment(this);
 
     /** The counts before resizes; below feature level 3, only the first and the latest ones. */
@@ -217,6 +218,7 @@ public final class ManagedShardSet extends ShardSet {
         if (request.getHashesKeys() && !hashesKeys) {
             checkSingleShardCount();
         }
+        joinCounts.checkJoin(request);
         Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
         StartTimeOrder startTimeOrder = new StartTimeOrder(this);
         ProcessIdentity process = table.hasFeatureLevel(FeatureLevel.PROCESS_IDENTITIES)
@@ -254,7 +256,7 @@ public final class ManagedShardSet extends ShardSet {
         worker.process = process;
         startTimeOrder.recordJoin(request, worker);
         workers.inheritDrain(worker);
-        workers.attachMember(worker, addMember(session, settings));
+        workers.attachMember(worker, addMember(session, joinCounts.addDeclaration(settings, request)));
         workers.mergeDuplicates(worker);
         isAbandoned = false;
         cancelRetentionTimer();
@@ -345,13 +347,18 @@ public final class ManagedShardSet extends ShardSet {
 
     @Override
     public void endGrant(Election election, @Nullable ShardResignReason reason) {
-        heldShardCount += election.hold == null ? 0 : 1;
+        if (election.hold != null) {
+            heldShardCount++;
+            joinCounts.onShardHeld(getMember(requireNonNull(election.leader)));
+        }
         handoffs.endGrant(election, reason);
     }
 
     @Override
     public void onHoldEnded(Election election) {
-        heldShardCount--;
+        if (--heldShardCount == 0) {
+            joinCounts.heldCounts.clear();
+        }
         handoffs.markShard(election.shardIndex);
     }
 
@@ -372,6 +379,7 @@ public final class ManagedShardSet extends ShardSet {
         }
         table.budget.checkCapacity(computeAddedBytes(shardCount, 0));
         table.elections.checkShardNames(name, elections.size(), shardCount);
+        joinCounts.beforeResize();
         if (!formerShardCounts.contains(getShardCount())) {
             formerShardCounts.add(getShardCount());
         }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMember {
     final Session session;
 
-    public final MemberSettings settings;
+    /** Changes only in {@link JoinCounts#beforeResize}. */
+    public MemberSettings settings;
 
     /** Null once the member is leaving or replaced. It then only releases what it still owns. */
     @Nullable

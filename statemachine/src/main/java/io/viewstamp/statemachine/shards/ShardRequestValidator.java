@@ -47,6 +47,10 @@ public final class ShardRequestValidator {
                     FailureCode.INVALID_ARGUMENT,
                     "rejoin_timeout_millis=" + request.getRejoinTimeoutMillis() + " needs an instance_id");
         }
+        if (request.getHashesKeys() && request.getHashesNoKeys()) {
+            throw new RequestException(
+                    FailureCode.INVALID_ARGUMENT, "the options for key hashing and for no key hashing are both set");
+        }
         Worker.Capacity capacity = Worker.Capacity.of(request);
         checkCount("weight", capacity.weight(), Limits.MAX_WORKER_WEIGHT);
         checkCount("max_shards", capacity.maxShards(), Limits.MAX_SHARD_COUNT);

@@ -22,6 +22,7 @@ final class ShardSetCodec {
                 .setShardCount(shardSet.getShardCount())
                 .addAllFormerShardCounts(shardSet.formerShardCounts)
                 .setHashesKeys(shardSet.hashesKeys)
+                .addAllHeldCounts(shardSet.joinCounts.heldCounts)
                 .setHasLoads(shardSet.hasLoads)
                 .setAbandoned(shardSet.isAbandoned);
         shardSet.assignment.encodeState(state);
@@ -110,6 +111,7 @@ final class ShardSetCodec {
         shardSet.assignment.resize(managed.getShardCount());
         shardSet.formerShardCounts.addAll(managed.getFormerShardCountsList());
         shardSet.hashesKeys = managed.getHashesKeys();
+        shardSet.joinCounts.heldCounts.addAll(managed.getHeldCountsList());
         shardSet.hasLoads = managed.getHasLoads();
         shardSet.isAbandoned = managed.getAbandoned();
         shardSet.retentionTimer =

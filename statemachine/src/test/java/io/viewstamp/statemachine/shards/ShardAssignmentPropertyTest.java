@@ -70,8 +70,9 @@ class ShardAssignmentPropertyTest {
         List<TestFleet> fleets =
                 List.of(new TestFleet(group, "a", random.nextInt(1, 40)), new TestFleet(group, "b", 3));
         for (int step = 0; step < 400; step++) {
-            if (step == upgradeStep) {
-                group.supportedFeatureLevel = FeatureLevel.CURRENT;
+            if (step == upgradeStep && seed % 2 != 0) {
+                // At a higher level, the members that joined before it would exclude other counts.
+                group.supportedFeatureLevel = FeatureLevel.SHARD_DECISIONS;
             }
             TestFleet fleet = fleets.get(random.nextInt(4) / 3);
             switch (fleet.members.isEmpty() ? 0 : random.nextInt(12)) {
@@ -98,7 +99,7 @@ class ShardAssignmentPropertyTest {
             }
             // A change of the workers ends the exemption of the shards that were moved without a pin.
             if (!fleet.members.isEmpty()) {
-                fleet.join(fleet.createJoin("last")).close();
+                fleet.join(fleet.createJoin("last").setHashesNoKeys(true)).close();
             }
         }
         // The longest backoff and its probation take 128 s.
@@ -168,12 +169,12 @@ class ShardAssignmentPropertyTest {
             fleet.shardCount = currentCount == 0 ? fleet.shardCount : currentCount;
         }
         String name = "w" + random.nextInt(8);
-        fleet.join(
-                random.nextInt(4) == 0
-                        ? fleet.createPlainJoin(name)
-                        : drawJoin(fleet, name, random)
-                                .setRejoinTimeoutMillis(random.nextInt(2) * 3000L)
-                                .setReleaseTimeoutMillis(100));
+        JoinShardSetRequest.Builder join = random.nextInt(4) == 0
+                ? fleet.createPlainJoin(name)
+                : drawJoin(fleet, name, random)
+                        .setRejoinTimeoutMillis(random.nextInt(2) * 3000L)
+                        .setReleaseTimeoutMillis(100);
+        fleet.join(join.setHashesNoKeys(true));
     }
 
     private static void runMemberEvent(TestFleet.Member member, TestFleet fleet, SplittableRandom random) {

@@ -144,11 +144,11 @@ class ShardContinuityTest {
 
     @Test
     void everyEarlierCountIsAccepted() throws IOException {
-        fleet.start(1);
+        fleet.start(1, id -> fleet.createJoin(id).setHashesNoKeys(true));
         IntStream.rangeClosed(13, 60).forEach(count -> fleet.manage(request -> request.setResize(count)));
         fleet.failOverToRestoredReplica();
 
-        fleet.start(1, id -> fleet.createJoin("other").setShardCount(13));
+        fleet.start(1, id -> fleet.createJoin("other").setShardCount(13).setHashesNoKeys(true));
         assertThat(fleet.getLoads()).containsExactly(30, 30);
     }
 
@@ -369,8 +369,9 @@ class ShardContinuityTest {
 
     @Test
     void shardsMoveToMakeRoomForThoseThatFewWorkersAccept() {
-        fleet.join(fleet.createPlainJoin("first"));
-        fleet.join(fleet.createJoin("unrestricted").setMaxShards(12).setWeight(100));
+        fleet.join(fleet.createPlainJoin("first").setHashesNoKeys(true));
+        fleet.join(
+                fleet.createJoin("unrestricted").setMaxShards(12).setWeight(100).setHashesNoKeys(true));
         fleet.runFor(TestFleet.BATCH_MILLIS);
         fleet.manage(request -> request.setResize(24));
         assertThat(fleet.getLoads()).containsExactly(12, 12);
@@ -379,6 +380,7 @@ class ShardContinuityTest {
                 1,
                 name -> fleet.createPlainJoin(name)
                         .setShardCount(24)
+                        .setHashesNoKeys(true)
                         .setMaxShards(12)
                         .setWeight(100));
         fleet.manage(request -> request.setResize(36));

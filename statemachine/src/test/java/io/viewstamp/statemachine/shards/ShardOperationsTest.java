@@ -75,11 +75,13 @@ class ShardOperationsTest {
 
     @Test
     void memberThatCannotFollowAResizeGetsOnlyIndexesBelowItsCount() {
-        TestFleet.Member fixed = fleet.start(1, fleet::createPlainJoin).getFirst();
+        TestFleet.Member fixed = fleet.start(
+                        1, name -> fleet.createPlainJoin(name).setHashesNoKeys(true))
+                .getFirst();
         fleet.manage(request -> request.setResize(40));
         assertThat(fleet.getTotals().getUnownedShardCount()).isEqualTo(28);
-        fleet.join(fleet.createJoin("resizable"));
-        fleet.join(fleet.createPlainJoin("larger").setShardCount(40));
+        fleet.join(fleet.createJoin("resizable").setHashesNoKeys(true));
+        fleet.join(fleet.createPlainJoin("larger").setShardCount(40).setHashesNoKeys(true));
         fleet.runFor(TestFleet.BATCH_MILLIS);
         assertThat(fleet.getLoads()).containsExactly(12, 14, 14);
         assertThat(fixed.grants.lastKey()).isEqualTo(11);

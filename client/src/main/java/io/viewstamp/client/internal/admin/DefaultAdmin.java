@@ -158,7 +158,7 @@ public final class DefaultAdmin implements Admin {
         return Admin.super.call(request);
     }
 
-    /** The client checks the feature levels, because a node of release 0.3.0 would ignore the new fields of a request. */
+    /** The client checks the feature levels, because a node of an earlier release would ignore the new fields of a request. */
     private static void requireNodeLevel(ClusterStatus status, String feature, int level) {
         List<String> outdatedNodes = status.getNodesList().stream()
                 .filter(node -> !node.getState().equals("removed") && node.getFeatureLevel() < level)

@@ -23,6 +23,7 @@ final class ShardJoins {
                 .setInstanceId(options.getInstanceId().orElse(""))
                 .setRejoinTimeoutMillis(options.getRejoinTimeout().toMillis())
                 .setHashesKeys(options.hasKeyHashing())
+                .setHashesNoKeys(options.hasNoKeyHashing())
                 .setAcceptsResize(options.isResizeAccepted())
                 .setReleaseTimeoutMillis(options.getReleaseTimeout().toMillis());
         if (options.getPreparation().orElseGet(() -> implementsPreparation(listener))) {

@@ -161,6 +161,9 @@ final class ForcedRecovery {
                     NamespaceConfiguration configuration = info.getQuotaBytes() > 0
                             ? info.getConfiguration()
                             : entry.record().getActive().getActivation().getConfiguration();
+                    if (!Configurations.isEmpty(configuration)) {
+                        OutdatedNodes.requireConfigurationSupport(context);
+                    }
                     PlacementConstraints constraints = Constraints.toConstraints(configuration);
                     Waits waits = SuccessorWaits.computeAfterLoss(entry, info).applyStatement(request);
                     return lifecycle

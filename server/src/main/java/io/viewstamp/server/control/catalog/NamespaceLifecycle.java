@@ -173,36 +173,46 @@ final class NamespaceLifecycle {
                         sourceWaits.combineWith(inherited).applyStatement(adminRequest)));
     }
 
-    /** Completes once the pending group of {@code entry} can enforce a wait for locks. */
+    /** Completes once the pending group of {@code entry} can enforce a wait for locks, and store its configuration. */
     CompletableFuture<Empty> awaitLockWaitSupport(Entry entry) {
         PendingGroup pending = entry.record().getPending();
-        return awaitLockWaitSupport(new GroupClient(context, pending.getGroupId(), pending.getMembersList()));
+        return awaitLevel(
+                new GroupClient(context, pending.getGroupId(), pending.getMembersList()),
+                Configurations.isEmpty(pending.getConfiguration())
+                        ? FeatureLevel.STATED_LOCK_WAIT
+                        : FeatureLevel.CONFIGURATIONS);
+    }
+
+    CompletableFuture<Empty> awaitLockWaitSupport(GroupClient group) {
+        return awaitLevel(group, FeatureLevel.STATED_LOCK_WAIT);
     }
 
     /** A group's level rises only once its primary has reached every member, and before its activation only at a write. */
-    CompletableFuture<Empty> awaitLockWaitSupport(GroupClient group) {
+    private CompletableFuture<Empty> awaitLevel(GroupClient group, int level) {
         long deadlineNanos = context.scheduler().computeDeadline(GROUP_TIMEOUT_MILLIS);
         return Futures.invoke(() -> {
             OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
             return Futures.recover(
-                    context.scheduler().retry(deadlineNanos, () -> checkLevel(group, deadlineNanos)),
+                    context.scheduler().retry(deadlineNanos, () -> checkLevel(group, level, deadlineNanos)),
                     // A group that answers at a lower level will not rise before a link or a member is repaired.
                     _ -> group.readInfo(context.scheduler().computeDeadline(NodeRpc.QUERY_TIMEOUT_MILLIS))
-                            .thenApply(info -> requireLevel(info, FailureCode.FAILED_PRECONDITION)));
+                            .thenApply(info -> requireLevel(info, level, FailureCode.FAILED_PRECONDITION)));
         });
     }
 
-    private static CompletableFuture<Empty> checkLevel(GroupClient group, long deadlineNanos) {
+    private static CompletableFuture<Empty> checkLevel(GroupClient group, int level, long deadlineNanos) {
         return group.write(Command.newBuilder().setImportKeys(ImportRequest.getDefaultInstance()), deadlineNanos)
                 .thenCompose(_ -> group.readInfo(deadlineNanos))
-                .thenApply(info -> requireLevel(info, FailureCode.UNAVAILABLE));
+                .thenApply(info -> requireLevel(info, level, FailureCode.UNAVAILABLE));
     }
 
-    private static Empty requireLevel(NamespaceInfo info, FailureCode failureCode) {
-        if (info.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT) {
+    private static Empty requireLevel(NamespaceInfo info, int level, FailureCode failureCode) {
+        if (info.getFeatureLevel() < level) {
             throw new ControlException(
                     failureCode,
-                    "the new group cannot enforce a lock wait, because it has feature_level=" + info.getFeatureLevel()
+                    "the new group cannot "
+                            + (level == FeatureLevel.STATED_LOCK_WAIT ? "enforce a lock wait" : "store a configuration")
+                            + ", because it has feature_level=" + info.getFeatureLevel()
                             + " until its primary has reached all its members; see: viewstamp status");
         }
         return Empty.getDefaultInstance();

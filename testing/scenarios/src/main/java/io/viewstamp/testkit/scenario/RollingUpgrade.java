@@ -7,6 +7,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.testkit.cluster.ClusterOptions;
@@ -174,7 +175,7 @@ final class RollingUpgrade implements Scenario {
 
     /** Moves the busiest namespace to upgraded nodes only, and then to earlier ones only. */
     private static void administerCluster(ScenarioRun run, String node) throws InterruptedException {
-        LOG.info("moves, a creation and a refused deletion through {}", node);
+        LOG.info("moves, a creation and a deletion through {}", node);
         Admin admin = run.observer.getAdmin(node).withTimeout(ADMIN_TIMEOUT);
         List<String> nodes = run.listNodes();
         run.observer.waitForStatus(
@@ -187,7 +188,10 @@ final class RollingUpgrade implements Scenario {
         String namespace = "created-through-" + node;
         admin.createNamespace(namespace, 5);
         run.cluster.getClient().getNamespace(namespace).put("key", "value");
-        if (admin.getStatus().getNodesList().stream()
+        List<NodeStatus> statuses = admin.getStatus().getNodesList();
+        if (statuses.stream().allMatch(status -> status.getFeatureLevel() >= FeatureLevel.STATED_LOCK_WAIT)) {
+            admin.deleteNamespace(namespace);
+        } else if (statuses.stream()
                 .anyMatch(
                         status -> status.getName().equals(node) && status.getFeatureLevel() == FeatureLevel.CURRENT)) {
             requireRefusedDeletion(admin, namespace);
@@ -195,7 +199,7 @@ final class RollingUpgrade implements Scenario {
         admin.moveNamespace(run.listNamespaces().getFirst(), nodes.subList(nodes.size() - 3, nodes.size()));
     }
 
-    /** A node of the earlier release would guess the wait for locks. */
+    /** A node of 0.3.0 would guess the wait for locks. */
     private static void requireRefusedDeletion(Admin admin, String namespace) {
         try {
             admin.deleteNamespace(namespace);

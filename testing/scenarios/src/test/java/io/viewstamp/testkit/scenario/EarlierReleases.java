@@ -13,7 +13,7 @@ import java.util.Map;
 /** Builds the earlier releases from the Git history. */
 final class EarlierReleases {
     private static final Map<String, String> COMMITS_BY_VERSION =
-            Map.of("0.1.0", "d79eefa", "0.2.0", "6e2ff4e", "0.3.0", "af4a3cea");
+            Map.of("0.1.0", "d79eefa", "0.2.0", "6e2ff4e", "0.3.0", "af4a3cea", "0.4.0", "8a19ea18");
 
     private EarlierReleases() {}
 

@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,9 +35,10 @@ class ReleaseUpgradeTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    @Test
-    void previousReleaseIsUpgradedUnderLoad() throws IOException, InterruptedException {
-        Path release = EarlierReleases.buildRelease("0.3.0", directory);
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    void previousReleaseIsUpgradedUnderLoad(String version) throws IOException, InterruptedException {
+        Path release = EarlierReleases.buildRelease(version, directory);
         JsonNode result = runScenario("rolling-upgrade", release);
 
         assertThat(result.required("compared_shard_count").asLong()).isPositive();
@@ -62,7 +62,7 @@ class ReleaseUpgradeTest {
 
             assertThat(command.getInputStream())
                     .asString(StandardCharsets.UTF_8)
-                    .contains("[n1, n2, n3] have a feature_level below 4");
+                    .contains("[n1, n2, n3] have a feature_level below " + FeatureLevel.SEQUENCED_IMPORTS);
             assertThat(command.waitFor()).isEqualTo(1);
         }
     }

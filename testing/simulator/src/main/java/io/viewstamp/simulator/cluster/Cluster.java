@@ -57,7 +57,8 @@ public final class Cluster {
                         this,
                         identity,
                         outdatedNodes.contains(identity.name())
-                                ? options.withFeatureLevel(FeatureLevel.MIN_SUPPORTED)
+                                ? options.withFeatureLevel(
+                                        random.nextInt(FeatureLevel.MIN_SUPPORTED, FeatureLevel.CURRENT))
                                 : options,
                         random.split()))
                 .toList();

@@ -64,7 +64,11 @@ final class KeyHashingWorkload {
         private @Nullable ShardMembership membership;
         private int shardCount;
 
+        /** The other workers hash keys too. */
+        private final boolean declaresHashing;
+
         HashingWorker(ClientProcess process) {
+            declaresHashing = drawPercent(process.random, 50);
             this.process = process;
         }
 
@@ -83,7 +87,9 @@ final class KeyHashingWorkload {
                             SHARD_SET,
                             joinedCount,
                             process.process.getHost(),
-                            ShardOptions.defaults().withKeyHashing(true),
+                            ShardOptions.defaults()
+                                    .withKeyHashing(declaresHashing)
+                                    .withResizeAccepted(declaresHashing),
                             createListener(joinedCount)),
                     joined -> {
                         if (session.isOpen()) {

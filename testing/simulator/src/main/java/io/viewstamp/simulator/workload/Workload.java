@@ -140,7 +140,7 @@ public final class Workload {
         administrator.start();
         shards.start();
         cluster.getMonitor().checkDecisions(getGroupId(shards.namespace));
-        // The earlier release ignores the option that a worker hashes keys.
+        // An earlier release lets workers with different counts hold grants.
         if (!cluster.hasNodeOfEarlierRelease() && drawPercent(random, 30)) {
             hashing.start();
         }

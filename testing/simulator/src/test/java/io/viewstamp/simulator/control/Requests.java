@@ -73,7 +73,7 @@ public final class Requests {
                 .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setWithoutMajority(true));
     }
 
-    static AdminRequest.Builder forceRecovery(String namespace) {
+    public static AdminRequest.Builder forceRecovery(String namespace) {
         return AdminRequest.newBuilder()
                 .setForceRecovery(NamespaceName.newBuilder().setNamespace(namespace));
     }
@@ -111,7 +111,7 @@ public final class Requests {
         return request;
     }
 
-    static Request.Builder write(Command.Builder command) {
+    public static Request.Builder write(Command.Builder command) {
         return Request.newBuilder().setWrite(Write.newBuilder().setCommand(command));
     }
 

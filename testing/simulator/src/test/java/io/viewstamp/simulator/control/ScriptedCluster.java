@@ -307,13 +307,13 @@ public final class ScriptedCluster {
     }
 
     /** Runs a request that must fail with {@code expectedCode}, and returns the message. */
-    String runExpectingFailure(String node, AdminRequest.Builder request, FailureCode expectedCode) {
+    public String runExpectingFailure(String node, AdminRequest.Builder request, FailureCode expectedCode) {
         Response response = await(sendAdmin(node, request));
         assertThat(response.getFailure().getCode()).as("%s", response).isEqualTo(expectedCode);
         return response.getFailure().getMessage();
     }
 
-    static Response requireSuccess(Response response) {
+    public static Response requireSuccess(Response response) {
         assertThat(response.hasFailure()).as("%s", response).isFalse();
         return response;
     }

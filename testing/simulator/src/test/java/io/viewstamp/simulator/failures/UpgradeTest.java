@@ -2,14 +2,21 @@ package io.viewstamp.simulator.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceConfiguration;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.simulator.control.Requests;
@@ -17,10 +24,15 @@ import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A node that announces the previous feature level stands for the previous release. */
+/** A node that announces an earlier feature level stands for the release with that level. */
 class UpgradeTest extends ScriptedFailureTest {
+    private static final Command LIMIT_WRITES = Command.newBuilder()
+            .setConfigure(NamespaceConfiguration.newBuilder().setWritesPerSecond(1))
+            .build();
 
     @Test
     void levelWaitsForNodesOutsideTheGroupAndThenExcludesOutdatedOnes() {
@@ -106,6 +118,81 @@ class UpgradeTest extends ScriptedFailureTest {
         cluster.run(catalogPrimary, Requests.create("orders", groupPrimary, unreachableMember, catalogPrimary));
 
         assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.MIN_SUPPORTED);
+    }
+
+    @Test
+    void levelRisesWithTheOldestNode() {
+        startMixedCluster();
+
+        restartWithLevel("n5", FeatureLevel.PREVIOUS);
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(callOrders(FeatureLevel.CURRENT, LIMIT_WRITES).getFailure().getCode())
+                .isEqualTo(FailureCode.UNSUPPORTED);
+
+        restartWithLevel("n5", FeatureLevel.CURRENT);
+        assertThat(callOrders(FeatureLevel.CURRENT, LIMIT_WRITES).hasFailure()).isFalse();
+    }
+
+    @Test
+    void clientOfThePreviousReleaseIsSentNoUnknownFailureReason() {
+        cluster = ScriptedCluster.startInitialized(3, seed);
+        cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"));
+        ScriptedCluster.requireSuccess(callOrders(FeatureLevel.CURRENT, LIMIT_WRITES));
+        cluster.runForMillis(1_000);
+
+        assertThat(exceedWriteRate(FeatureLevel.CURRENT).getReason()).isEqualTo(FailureReason.RATE_LIMITED);
+        Failure failure = exceedWriteRate(FeatureLevel.PREVIOUS);
+        assertThat(failure.getMessage()).contains("writes_per_second");
+        assertThat(failure.getReason()).isEqualTo(FailureReason.FAILURE_REASON_UNSPECIFIED);
+    }
+
+    @Test
+    void forcedRecoveryOfAConfiguredNamespaceWaitsForTheUpgradeOfAllNodes() {
+        startMixedCluster();
+        restartWithLevel("n5", FeatureLevel.CURRENT);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n4", "n5"));
+        ScriptedCluster.requireSuccess(callOrders(FeatureLevel.CURRENT, LIMIT_WRITES));
+        cluster.addNode("n6", List.of("n1"));
+        restartWithLevel("n6", FeatureLevel.PREVIOUS);
+        cluster.getNode("n2").restartEmpty();
+        cluster.getNode("n3").restartEmpty();
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("[n6] have a feature_level below " + FeatureLevel.CONFIGURATIONS);
+
+        restartWithLevel("n6", FeatureLevel.CURRENT);
+        cluster.run("n1", Requests.forceRecovery("orders"));
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.CURRENT);
+    }
+
+    private Failure exceedWriteRate(int clientLevel) {
+        Command put = Command.newBuilder()
+                .setPut(PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("key")))
+                .build();
+        List<CompletableFuture<Response>> responses = IntStream.range(0, 20)
+                .mapToObj(_ -> sendToOrders(clientLevel, put))
+                .toList();
+        return responses.stream()
+                .map(cluster::await)
+                .filter(Response::hasFailure)
+                .findFirst()
+                .orElseThrow()
+                .getFailure();
+    }
+
+    private Response callOrders(int clientLevel, Command command) {
+        return cluster.await(sendToOrders(clientLevel, command));
+    }
+
+    private CompletableFuture<Response> sendToOrders(int clientLevel, Command command) {
+        NamespaceStatus orders = cluster.getStatus("n1", "orders");
+        return cluster.send(
+                orders.getPrimary(),
+                Requests.write(command.toBuilder())
+                        .setGroupId(orders.getGroupId())
+                        .setTimeoutMillis(1_000),
+                clientLevel);
     }
 
     /** The namespace "orders" is on n1, n2 and n3. Only n5 is outdated. */

@@ -2,11 +2,14 @@ package io.viewstamp.testkit.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.viewstamp.server.Server;
 import io.viewstamp.testkit.cluster.FileTrees;
 import io.viewstamp.testkit.cluster.PortAllocator;
 import io.viewstamp.testkit.release.ReleaseFixtures;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +26,7 @@ class ReleaseFixtureTest {
 
     /** queries.txt has commands that list keys, leaders and shard owners, each followed by its output on the release. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void nodeAnswersAsTheReleaseDid(String version) throws IOException {
         String expectedTranscript = Files.readString(ReleaseFixtures.getFile(version, "queries.txt"));
         runNode(ReleaseFixtures.getFile(version, "node.zip"), cli -> {
@@ -50,6 +53,40 @@ class ReleaseFixtureTest {
             }
             cli.run("namespace create deleted").getText();
         });
+    }
+
+    /** continuous.txt has a revision, and the keys that the release has restored at that revision and at the latest one. */
+    @Test
+    void restoresTheContinuousBackupAndTheSettingsOfThePreviousRelease() throws IOException {
+        Path history = ReleaseFixtures.extractDirectory(
+                ReleaseFixtures.getFile("0.4.0", "continuous.zip"), "default.history", directory);
+        List<String> lines = Files.readAllLines(ReleaseFixtures.getFile("0.4.0", "continuous.txt"));
+        runNode(ReleaseFixtures.getFile("0.4.0", "node.zip"), cli -> {
+            cli.run("restore " + history + " -n at-revision --at-revision " + lines.getFirst())
+                    .getText();
+            cli.run("restore " + history + " -n at-end").getText();
+            cli.run("restore " + ReleaseFixtures.getFile("0.4.0", "node.backup") + " -n copy")
+                    .getText();
+
+            assertThat(getEntries(cli.run("list --json -n at-revision").getText()))
+                    .isEqualTo(getEntries(lines.get(1)));
+            assertThat(getEntries(cli.run("list --json -n at-end").getText())).isEqualTo(getEntries(lines.get(2)));
+            for (String namespace : List.of("default", "restored", "copy", "at-end")) {
+                assertThat(cli.run("namespace set-quota --json " + namespace)
+                                .getJson()
+                                .get("quota_bytes")
+                                .asLong())
+                        .isEqualTo(123_456_789);
+            }
+        });
+    }
+
+    private static JsonNode getEntries(String listing) {
+        try {
+            return new ObjectMapper().readTree(listing).required("entries");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test

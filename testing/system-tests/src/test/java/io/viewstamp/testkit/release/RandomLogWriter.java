@@ -22,7 +22,7 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * Writes seeded logs with every kind of entry that a release can log. Each log starts at feature level 1 and rises to the
- * release's level. The entries are built from protobuf's text format, so that this class compiles against every release.
+ * release's level. The entries are built from protobuf's text format, so that this class compiles against the release.
  */
 final class RandomLogWriter {
     private static final int LOG_COUNT = 12;
@@ -65,10 +65,17 @@ final class RandomLogWriter {
         }
         appendEntry("write { command { import_keys { key_values { key: 'k0' value: 'imported' mod_revision: 7"
                 + " create_revision: 3 version: 2 } } } }");
+        if (level >= 4) {
+            appendEntry(
+                    "write { command { import_keys { shard_set { shard_set: 'set0' shard_count: 8 former_shard_counts: 12"
+                            + " settings { standby_count: 1 } workers { instance_id: 'w0' value: 'w0' pinned_shards: 1 } } } } }");
+        }
         appendEntry("settings { max_client_count: 3 max_cached_result_bytes: 100000 max_response_bytes: 2000 }"
                 + " write { command { activate { start_revision: 100 quota_bytes: " + drawOneOf(500, 100_000, 100_000)
                 + " grant_delay_millis: " + drawOneOf(0, 60_000, 300_000, 900_000)
-                + drawFromLevel(3, " lock_delay_millis: " + drawOneOf(300_000, 3_600_000)) + " } } }");
+                + drawFromLevel(3, " lock_delay_millis: " + drawOneOf(300_000, 3_600_000))
+                + drawAtLevel(4, " lock_wait { state: UNSTATED known_ttl_millis: 500 group_id: 7 version: 1 }")
+                + " } } }");
         registerClient();
         while (entries.size() < ENTRIES_PER_LOG) {
             if (level < maxLevel && random.nextInt(400) == 0) {
@@ -79,7 +86,10 @@ final class RandomLogWriter {
             } else if (header.getSessionsCount() < 3 || random.nextInt(40) == 0) {
                 appendCommand("open_session { ttl_millis: "
                         + drawOneOf(2000, 10_000, 10_000, 60_000, 60_000, 200_000, 3_600_000)
-                        + drawOptional(" session_id: " + random.nextInt(-3, 20)) + " }");
+                        + drawOptional(" session_id: " + random.nextInt(-3, 20))
+                        + drawFromLevel(4, " secret_hash: '" + "s".repeat(32) + "'") + " }");
+            } else if (level >= 4 && random.nextInt(6) == 0) {
+                appendLevelFourEntry();
             } else {
                 appendRandomEntry();
             }
@@ -111,6 +121,45 @@ final class RandomLogWriter {
             case 15 -> appendCommand(drawOtherCommand());
             case 16, 17 -> appendEntry(drawInternalEntry());
             default -> appendEntry(drawTimerEntry());
+        }
+    }
+
+    private void appendLevelFourEntry() throws IOException {
+        switch (random.nextInt(10)) {
+            case 0 ->
+                appendCommand("txn { success { increment { key: '" + drawOneOf("counter", drawKey()) + "' delta: "
+                        + random.nextInt(-5, 6) + " } } }");
+            case 1 ->
+                appendEntry(drawOneOf(
+                        "allocation { state_bytes: 10000000 data_bytes: 10000000 }",
+                        "allocation { state_bytes: 10000000 data_bytes: " + drawOneOf(1000, 10_000_000)
+                                + " shortage: 'n1' }",
+                        "allocation { state_bytes: " + drawOneOf(20_000, 10_000_000) + " data_bytes: 20000"
+                                + drawOptional(" shortage: 'n2' is_exhausted: true") + " }"));
+            case 2 ->
+                appendCommand("set_lock_wait { statement { wait_millis: " + drawOneOf(0, 1000)
+                        + drawOptional(" overrides_known_ttl: true") + " } group_id: 7 version: "
+                        + header.getLockWait().getVersion() + " }");
+            case 3 -> {
+                appendCommand(drawOneOf(
+                                "manage_shard_set { shard_set: 'set0' drain: " + drawWorker() + " }",
+                                "manage_shard_set { shard_set: 'set1' configure { standby_count: " + random.nextInt(3)
+                                        + drawOptional(" max_moves: 2") + " } }")
+                        + " expected_settings_version: "
+                        + Math.max(0, header.getSettingsVersion() - random.nextInt(3)));
+                for (HoldState hold : header.getHoldsList()) {
+                    appendEntry("hold_limit { hold_id: " + hold.getId() + " remaining_millis: 100 }");
+                }
+            }
+            default -> {
+                for (ByteString encoded : getHeaderElements(SnapshotHeader.SHARD_SETS_FIELD_NUMBER)) {
+                    RandomShardPlans plans = new RandomShardPlans(random, ShardSetState.parseFrom(encoded));
+                    appendEntry(plans.drawPlan());
+                    for (String command : plans.drawPreparationReports()) {
+                        appendCommand(command);
+                    }
+                }
+            }
         }
     }
 
@@ -237,7 +286,7 @@ final class RandomLogWriter {
         String shardSet = "shard_set: 'set" + random.nextInt(2) + "'";
         String member = shardSet + " session { " + drawSessionRef() + " }";
         return switch (random.nextInt(level == 1 ? 6 : 12)) {
-            case 0 -> "leave_shard_set { " + member + " }";
+            case 0 -> "leave_shard_set { " + member + drawFromLevel(4, " failed: true") + " }";
             case 1, 2, 3, 4, 5 ->
                 "join_shard_set { " + member + " shard_count: " + drawOneOf(8, 8, 8, 12) + " value: " + drawWorker()
                         + (level == 1 ? "" : drawJoinOptions()) + " }";
@@ -261,7 +310,14 @@ final class RandomLogWriter {
         return drawOptional(" instance_id: " + drawWorker() + drawOptional(" rejoin_timeout_millis: 5000")
                         + drawOptional(" incarnation: " + random.nextInt(2 * entries.size()))
                         + drawFromLevel(
-                                3, " start_micros: " + random.nextInt(1, 1000) + drawRare(" started_elsewhere: true")))
+                                3, " start_micros: " + random.nextInt(1, 1000) + drawRare(" started_elsewhere: true"))
+                        + drawFromLevel(
+                                4,
+                                " process { id: " + random.nextInt(1, 5) + " number: "
+                                        + random.nextInt(3) * entries.size() + " }"))
+                + drawRare(drawAtLevel(4, " hashes_keys: true"))
+                + drawFromLevel(
+                        4, " prepares: true zone: 'z" + random.nextInt(2) + "' version: 'v" + random.nextInt(2) + "'")
                 + drawRare(" weight: 3")
                 + drawRare(" max_shards: 2")
                 + drawOptional(" accepts_resize: true")
@@ -377,6 +433,11 @@ final class RandomLogWriter {
         return maxLevel >= minLevel ? drawOptional(text) : "";
     }
 
+    /** For the fields that a primary refuses below {@code minLevel}. */
+    private String drawAtLevel(int minLevel, String text) {
+        return level >= minLevel ? drawOptional(text) : "";
+    }
+
     @SafeVarargs
     private <T> T drawOneOf(T... choices) {
         return choices[random.nextInt(choices.length)];
@@ -398,7 +459,7 @@ final class RandomLogWriter {
         } else if (level >= 3 && random.nextInt(100) == 0) {
             entry += " client_timeout_millis: " + random.nextInt(100_000);
         }
-        appendEntry(entry);
+        appendEntry(entry + drawRare(drawAtLevel(4, " bypasses_allocation: true")));
         if (random.nextInt(30) == 0) {
             appendEntry(entry);
         }

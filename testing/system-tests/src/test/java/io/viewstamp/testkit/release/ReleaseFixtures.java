@@ -17,9 +17,13 @@ public final class ReleaseFixtures {
 
     /** Extracts the data directory of the node n1 below {@code parentDirectory}, and returns its path. */
     public static Path extractDataDirectory(Path archive, Path parentDirectory) throws IOException {
-        Path target = Files.createDirectory(parentDirectory.resolve("n1"));
+        return extractDirectory(archive, "n1", parentDirectory);
+    }
+
+    public static Path extractDirectory(Path archive, String name, Path parentDirectory) throws IOException {
+        Path target = Files.createDirectory(parentDirectory.resolve(name));
         try (FileSystem contents = FileSystems.newFileSystem(archive);
-                Stream<Path> files = Files.list(contents.getPath("n1"))) {
+                Stream<Path> files = Files.list(contents.getPath(name))) {
             for (Path file : files.toList()) {
                 Files.copy(file, target.resolve(file.getFileName().toString()));
             }

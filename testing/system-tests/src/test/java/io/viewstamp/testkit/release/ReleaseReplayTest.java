@@ -12,11 +12,11 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The entries of feature levels 1, 2 and 3 produce the same responses and snapshots as on the release that logged them.
+ * The entries of feature levels 1 to 4 produce the same responses and snapshots as on the release that logged them.
  * A failure means that a change of execution lacks a new feature level. The first differing line locates the entry.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
 class ReleaseReplayTest {
     private final String version;
 

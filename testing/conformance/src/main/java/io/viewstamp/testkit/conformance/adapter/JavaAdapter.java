@@ -279,7 +279,8 @@ public final class JavaAdapter {
         if (command.has("max_shards")) {
             options = options.withMaxShards(command.path("max_shards").asInt());
         }
-        options = options.withKeyHashing(command.path("key_hashing").asBoolean());
+        options = options.withKeyHashing(command.path("key_hashing").asBoolean())
+                .withNoKeyHashing(command.path("no_key_hashing").asBoolean());
         if (command.has("weight")) {
             options = options.withWeight(command.path("weight").asInt());
         }

@@ -19,7 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 
-/** Load reports, and the declaration that a worker hashes keys. */
+/** Load reports, and the declarations about key hashing. */
 final class LoadCases {
     /** More than one renewal holds. */
     private static final int SHARD_COUNT = 600;
@@ -44,6 +44,10 @@ final class LoadCases {
                 client, client.openSession(Duration.ofSeconds(12)), "shard_count", SHARD_COUNT, "key_hashing", true);
         worker.awaitShardCount(SHARD_COUNT);
         checkTrue(readStatus(context).keyHashing(), "the join has not set hashes_keys");
+        new RemoteWorker(
+                        client, client.openSession(Duration.ofSeconds(12)), "key_hashing", true, "no_key_hashing", true)
+                .getHandle()
+                .awaitError("invalid_argument", "hashing");
         for (String load : List.of("-1", "NaN", "Infinity")) {
             reportLoad(worker, 0, load).awaitError("invalid_argument", "load");
         }
