@@ -36,19 +36,15 @@ func Connect(config Config) (*Client, error) {
 	if config.Timeout < 0 {
 		return nil, newArgumentError("Timeout=%v is negative", config.Timeout)
 	}
-	if len(config.Endpoints) == 0 {
-		if err := config.readEnvironment(); err != nil {
-			return nil, err
-		}
-	}
-	pool, err := config.createPool()
+	logger := cmp.Or(config.Logger, slog.Default())
+	pool, err := config.createPool(logger)
 	if err != nil {
 		return nil, err
 	}
 	client := &Client{
 		pool:      pool,
 		timeout:   cmp.Or(config.Timeout, defaultTimeout),
-		logger:    cmp.Or(config.Logger, slog.Default()),
+		logger:    logger,
 		sessions:  map[*Session]struct{}{},
 		processes: map[string]*processRecord{},
 	}

@@ -49,7 +49,7 @@ type TLSFiles struct {
 	RevocationListFile string
 }
 
-func (c *Config) readEnvironment() error {
+func (c *Config) readEnvironment() (tokenFile string, err error) {
 	c.Endpoints = []string{cmp.Or(os.Getenv("VIEWSTAMP_ENDPOINTS"), defaultEndpoint)}
 	files := TLSFiles{
 		CAFile:             os.Getenv("VIEWSTAMP_TLS_CA"),
@@ -59,22 +59,24 @@ func (c *Config) readEnvironment() error {
 	}
 	if c.TLS == nil && files != (TLSFiles{}) {
 		if files.CAFile == "" {
-			return newArgumentError("the other VIEWSTAMP_TLS_ variables need VIEWSTAMP_TLS_CA")
+			return "", newArgumentError("the other VIEWSTAMP_TLS_ variables need VIEWSTAMP_TLS_CA")
 		}
 		c.TLS = &files
 	}
-	if path := os.Getenv("VIEWSTAMP_ACCESS_TOKEN_FILE"); c.AccessToken == "" && path != "" {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return newArgumentError("cannot read VIEWSTAMP_ACCESS_TOKEN_FILE: %w", err)
-		}
-		c.AccessToken = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	if c.AccessToken == "" {
+		tokenFile = os.Getenv("VIEWSTAMP_ACCESS_TOKEN_FILE")
 	}
 	c.AccessToken = cmp.Or(c.AccessToken, os.Getenv("VIEWSTAMP_ACCESS_TOKEN"))
-	return nil
+	return tokenFile, nil
 }
 
-func (c *Config) createPool() (*core.Pool, error) {
+func (c *Config) createPool(logger *slog.Logger) (pool *core.Pool, err error) {
+	tokenFile := ""
+	if len(c.Endpoints) == 0 {
+		if tokenFile, err = c.readEnvironment(); err != nil {
+			return nil, err
+		}
+	}
 	addresses := strings.Split(strings.Join(c.Endpoints, ","), ",")
 	for index := range addresses {
 		addresses[index] = strings.TrimSpace(addresses[index])
@@ -86,16 +88,16 @@ func (c *Config) createPool() (*core.Pool, error) {
 		return nil, newArgumentError("AccessToken is not valid UTF-8")
 	}
 	if c.TLS == nil {
-		if c.AccessToken != "" {
+		if c.AccessToken != "" || tokenFile != "" {
 			return nil, newArgumentError("AccessToken needs TLS, because it would be sent in plain text")
 		}
-		return core.NewPool(addresses, nil, ""), nil
+		return core.NewPool(addresses, nil), nil
 	}
-	state, err := core.LoadTLS(core.TLSFiles(*c.TLS))
+	state, err := core.LoadTLS(core.TLSFiles(*c.TLS), c.AccessToken, tokenFile, logger)
 	if err != nil {
 		return nil, newArgumentError("%w", err)
 	}
-	return core.NewPool(addresses, state, c.AccessToken), nil
+	return core.NewPool(addresses, state), nil
 }
 
 func isAddress(address string) bool {

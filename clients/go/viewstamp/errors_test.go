@@ -15,14 +15,14 @@ func TestConnectNamesTheInvalidArgument(t *testing.T) {
 	checkNoError(t, os.WriteFile(notPEM, []byte("text\n"), 0o600))
 	endpoints := []string{"127.0.0.1:1"}
 	for expectedText, config := range map[string]Config{
-		`"no-port"`:          {Endpoints: []string{"a:1, no-port"}},
-		`"a:65536"`:          {Endpoints: []string{"a:65536"}},
-		`"http://a:1"`:       {Endpoints: []string{"http://a:1"}},
-		"Timeout=-1s":        {Endpoints: endpoints, Timeout: -time.Second},
-		"AccessToken needs":  {Endpoints: endpoints, AccessToken: "secret"},
-		"no PEM certificate": {Endpoints: endpoints, TLS: &TLSFiles{CAFile: notPEM}},
-		`KeyFile=""`:         {Endpoints: endpoints, TLS: &TLSFiles{CAFile: notPEM, CertificateFile: notPEM}},
-		`the line "text"`:    {Endpoints: endpoints, TLS: &TLSFiles{CAFile: notPEM, RevocationListFile: notPEM}},
+		`"no-port"`:            {Endpoints: []string{"a:1, no-port"}},
+		`"a:65536"`:            {Endpoints: []string{"a:65536"}},
+		`"http://a:1"`:         {Endpoints: []string{"http://a:1"}},
+		"Timeout=-1s":          {Endpoints: endpoints, Timeout: -time.Second},
+		"AccessToken needs":    {Endpoints: endpoints, AccessToken: "secret"},
+		"no PEM certificate":   {Endpoints: endpoints, TLS: &TLSFiles{CAFile: notPEM}},
+		`KeyFile=""`:           {Endpoints: endpoints, TLS: &TLSFiles{CAFile: notPEM, CertificateFile: notPEM}},
+		"line 1 of Revocation": {Endpoints: endpoints, TLS: &TLSFiles{CAFile: notPEM, RevocationListFile: notPEM}},
 	} {
 		checkError(t, getError(Connect(config)), expectedText, ErrInvalidArgument)
 	}

@@ -39,7 +39,7 @@ export class Client {
   constructor(options: ClientOptions) {
     checkOptions("options", options, ["endpoints", "tls", "accessToken", "timeoutMs", "agentSocket", "logger"]);
     this.timeoutMs = checkInteger("timeoutMs", options.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS);
-    this.pool = createPool(options);
+    this.pool = createPool(options, (message) => this.logWarning(message));
     this.#logger = options.logger ?? console;
     const agentSocket = options.agentSocket ?? process.env.VIEWSTAMP_AGENT;
     this.registrar = agentSocket

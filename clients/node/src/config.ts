@@ -1,7 +1,7 @@
 import { checkOptions, checkString, rejectArgument } from "./arguments.js";
 import { parseAddress } from "./core/connection.js";
 import { Pool } from "./core/pool.js";
-import { readTextFile, type TlsFiles, TlsState } from "./core/tls.js";
+import { type TlsFiles, TlsState } from "./core/tls.js";
 import { createArgumentError } from "./errors.js";
 
 const DEFAULT_ENDPOINT = "127.0.0.1:7401";
@@ -27,7 +27,9 @@ export interface ClientOptions {
   logger?: { warn(message: string): void } | undefined;
 }
 
-function readEnvironment({ tls, accessToken }: ClientOptions): ClientOptions {
+type Settings = ClientOptions & { tokenFile?: string | undefined };
+
+function readEnvironment({ tls, accessToken }: ClientOptions): Settings {
   const { env } = process;
   const files = {
     caFile: env.VIEWSTAMP_TLS_CA ?? "",
@@ -38,19 +40,18 @@ function readEnvironment({ tls, accessToken }: ClientOptions): ClientOptions {
   if (!tls && !files.caFile && Object.values(files).some(Boolean)) {
     throw createArgumentError("the other VIEWSTAMP_TLS_ variables need VIEWSTAMP_TLS_CA");
   }
-  const tokenFile = env.VIEWSTAMP_ACCESS_TOKEN_FILE;
   return {
     endpoints: env.VIEWSTAMP_ENDPOINTS || DEFAULT_ENDPOINT,
     tls: tls ?? (files.caFile ? files : undefined),
-    accessToken:
-      accessToken ||
-      (tokenFile ? readTextFile("VIEWSTAMP_ACCESS_TOKEN_FILE", tokenFile).trim() : env.VIEWSTAMP_ACCESS_TOKEN),
+    accessToken: accessToken || env.VIEWSTAMP_ACCESS_TOKEN,
+    tokenFile: accessToken ? undefined : env.VIEWSTAMP_ACCESS_TOKEN_FILE,
   };
 }
 
 /** @internal */
-export function createPool(options: ClientOptions): Pool {
-  const { endpoints, tls, accessToken = "" } = options.endpoints === undefined ? readEnvironment(options) : options;
+export function createPool(options: ClientOptions, logWarning: (message: string) => void): Pool {
+  const settings: Settings = options.endpoints === undefined ? readEnvironment(options) : options;
+  const { endpoints, tls, accessToken = "", tokenFile } = settings;
   const addresses = String(endpoints)
     .split(",")
     .map((address) => address.trim());
@@ -58,10 +59,11 @@ export function createPool(options: ClientOptions): Pool {
     if (!parseAddress(address)) rejectArgument("endpoint", address, "HOST:PORT with a port from 1 to 65535");
   }
   if (typeof accessToken !== "string") throw createArgumentError("accessToken is not a string");
-  if (accessToken && !tls) throw createArgumentError("accessToken needs tls, because it would be sent in plain text");
+  if ((accessToken || tokenFile) && !tls)
+    throw createArgumentError("accessToken needs tls, because it would be sent in plain text");
   if (tls) {
     checkOptions("tls", tls, ["caFile", "certificateFile", "keyFile", "revocationListFile"]);
     checkString("caFile", tls.caFile);
   }
-  return new Pool(addresses, tls && new TlsState(tls), accessToken);
+  return new Pool(addresses, tls && new TlsState(tls, accessToken, tokenFile, logWarning));
 }

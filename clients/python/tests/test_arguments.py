@@ -6,9 +6,9 @@ import pytest
 
 import viewstamp
 from viewstamp import InvalidArgumentError, KeyRange, aio
+from viewstamp._core.credentials import check_node_identity
 from viewstamp._core.nodes import parse_address
 from viewstamp.errors import create_error
-from viewstamp.tls import check_node_identity, read_revocation_list
 
 # No test of this file makes a call that gets as far as a connection.
 ENDPOINT = "127.0.0.1:1"
@@ -88,15 +88,6 @@ def test_only_one_node_name_identifies_a_node(names):
     check_node_identity([("IP Address", "127.0.0.1"), ("URI", "viewstamp://node/n1")])
     with pytest.raises(ssl.SSLError, match="not one node"):
         check_node_identity(names)
-
-
-def test_revocation_list(tmp_path):
-    tls = viewstamp.Tls("ca.crt", revocation_list_file=tmp_path / "revoked.txt")
-    tls.revocation_list_file.write_text("\ufeff# n3\r\nserial=0A\n\n 1f:00 # n4\n")
-    assert read_revocation_list(tls) == {0x0A, 0x1F00}
-    tls.revocation_list_file.write_text("n3\n")
-    with pytest.raises(InvalidArgumentError, match=r"revoked\.txt.*n3"):
-        read_revocation_list(tls)
 
 
 def test_unknown_failure_code_is_not_applied_and_survives_pickling():

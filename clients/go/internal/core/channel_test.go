@@ -39,7 +39,7 @@ func startGroup(t *testing.T, level uint32) (channel *Channel, primary, backup *
 	for _, n := range nodes {
 		go n.serveConnection(route, level)
 	}
-	pool := NewPool([]string{route.Members[0].Address}, nil, "")
+	pool := NewPool([]string{route.Members[0].Address}, nil)
 	t.Cleanup(pool.Close)
 	return pool.GetChannel("default"), nodes[0], nodes[1]
 }

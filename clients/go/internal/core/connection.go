@@ -102,7 +102,9 @@ func (c *connection) open(hello *wire.Hello) (*wire.HelloReply, *Failure) {
 
 func (c *connection) exchangeHello(hello *wire.Hello) (*wire.HelloReply, error) {
 	if state := c.node.pool.tls; state != nil {
-		stream := tls.Client(c.socket, state.createConfig())
+		var config *tls.Config
+		config, hello.AccessToken = state.reloadFiles()
+		stream := tls.Client(c.socket, config)
 		if err := stream.Handshake(); err != nil {
 			return nil, err
 		}

@@ -68,7 +68,6 @@ func (n *node) connect(now time.Duration) {
 	hello := &wire.Hello{
 		ProtocolVersion: protocolVersion,
 		ClusterId:       n.pool.clusterID,
-		AccessToken:     n.pool.accessToken,
 		FeatureLevel:    featureLevel,
 	}
 	n.pool.startGoroutine(func() { c.run(hello) })

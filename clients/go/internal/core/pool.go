@@ -51,9 +51,8 @@ var errClosed = newFailure(wire.FailureCode_UNAVAILABLE, "the client is closed")
 
 // Pool holds the nodes of one client by address, and its channels by namespace.
 type Pool struct {
-	tls         *TLSState
-	accessToken string
-	goroutines  sync.WaitGroup
+	tls        *TLSState
+	goroutines sync.WaitGroup
 
 	mutex      sync.Mutex
 	clusterID  uint64
@@ -67,12 +66,11 @@ type Pool struct {
 }
 
 // NewPool returns a pool that connects on demand. tls is nil for plain TCP.
-func NewPool(endpoints []string, tls *TLSState, accessToken string) *Pool {
+func NewPool(endpoints []string, tls *TLSState) *Pool {
 	p := &Pool{
-		tls:         tls,
-		accessToken: accessToken,
-		nodes:       map[string]*node{},
-		channels:    map[string]*Channel{},
+		tls:      tls,
+		nodes:    map[string]*node{},
+		channels: map[string]*Channel{},
 	}
 	for _, index := range rand.Perm(len(endpoints)) {
 		if p.nodes[endpoints[index]] == nil {

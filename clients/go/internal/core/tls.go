@@ -1,17 +1,32 @@
 package core
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
-var identityPattern = regexp.MustCompile(`^viewstamp://(node|client)/[A-Za-z0-9][\w.-]{0,252}$`)
+const tokenFileVariable = "VIEWSTAMP_ACCESS_TOKEN_FILE"
+
+var (
+	identityPattern       = regexp.MustCompile(`^viewstamp://(node|client)/[A-Za-z0-9][\w.-]{0,252}$`)
+	secretPattern         = regexp.MustCompile(`-----BEGIN|^\s*viewstamp_[\w-]{43}\s*$`)
+	revocationLinePattern = regexp.MustCompile(`^(?:serial=)?([[:xdigit:]][[:xdigit:]:]*)$`)
+	// What an invalid line probably means to revoke.
+	serialNumberPattern = regexp.MustCompile(`[[:xdigit:]][[:xdigit:]:]{7,}`)
+)
 
 // TLSFiles has the fields of viewstamp.TLSFiles.
 type TLSFiles struct {
@@ -21,42 +36,66 @@ type TLSFiles struct {
 	RevocationListFile string
 }
 
-// TLSState holds the latest valid contents of a client's files. It has its own mutex.
+// TLSState holds the latest valid contents of a client's files, and its access token. It has its own mutex.
 type TLSState struct {
-	files TLSFiles
+	files     TLSFiles
+	tokenFile string
+	logger    *slog.Logger
 
 	mutex       sync.Mutex
-	roots       *x509.CertPool
+	accessToken string
+	authorities []*x509.Certificate
 	certificate *tls.Certificate
 	// In hexadecimal. It only grows, so that a half-written file trusts no node again.
 	revokedSerialNumbers map[string]bool
+	loggedProblem        string
 }
 
-// LoadTLS reads files, and fails if one is invalid.
-func LoadTLS(files TLSFiles) (*TLSState, error) {
+// LoadTLS reads files, and fails if one is invalid. Unless tokenFile is empty, its content replaces accessToken.
+func LoadTLS(files TLSFiles, accessToken, tokenFile string, logger *slog.Logger) (*TLSState, error) {
+	for name, path := range map[string]string{
+		"CAFile": files.CAFile, "CertificateFile": files.CertificateFile, "KeyFile": files.KeyFile,
+		"RevocationListFile": files.RevocationListFile, tokenFileVariable: tokenFile,
+	} {
+		if secretPattern.MatchString(path) {
+			return nil, fmt.Errorf("%s must be a path, not PEM text or a token", name)
+		}
+	}
 	if (files.CertificateFile == "") != (files.KeyFile == "") {
 		return nil, fmt.Errorf("CertificateFile=%q and KeyFile=%q must both be set, or neither", files.CertificateFile, files.KeyFile)
 	}
-	s := &TLSState{files: files, revokedSerialNumbers: map[string]bool{}}
-	if err := s.readRevocationList(); err != nil {
+	s := &TLSState{files: files, tokenFile: tokenFile, logger: logger, accessToken: accessToken, revokedSerialNumbers: map[string]bool{}}
+	if err := cmp.Or(s.readToken(), s.readRevocationList(), s.readCertificates()); err != nil {
 		return nil, err
 	}
-	return s, s.readCertificates()
+	// A pipe can be read only once, and a second opening could block.
+	if info, err := os.Stat(tokenFile); err != nil || !info.Mode().IsRegular() {
+		s.tokenFile = ""
+	}
+	return s, nil
 }
 
-// createConfig reads the files again. It keeps the earlier contents of files that are invalid, as during their rotation.
-func (s *TLSState) createConfig() *tls.Config {
+// reloadFiles keeps the earlier contents of files that are invalid, as during their rotation.
+func (s *TLSState) reloadFiles() (config *tls.Config, accessToken string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_ = s.readRevocationList()
-	_ = s.readCertificates()
-	roots, certificate := s.roots, s.certificate
+	if err := errors.Join(s.readToken(), s.readRevocationList(), s.readCertificates()); err == nil {
+		s.loggedProblem = ""
+	} else if err.Error() != s.loggedProblem {
+		s.loggedProblem = err.Error()
+		s.logger.Warn("viewstamp: a file is invalid, and its earlier contents apply", "error", err)
+	}
+	return s.createConfig(), s.accessToken
+}
+
+func (s *TLSState) createConfig() *tls.Config {
+	authorities, certificate := s.authorities, s.certificate
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// The default verification needs a host name. VerifyConnection checks the chain and the node's identity instead.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := s.verifyNode(state.PeerCertificates, roots); err != nil {
+			if err := s.verifyNode(state.PeerCertificates, authorities); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil
@@ -66,12 +105,10 @@ func (s *TLSState) createConfig() *tls.Config {
 	}
 }
 
-func (s *TLSState) verifyNode(certificates []*x509.Certificate, roots *x509.CertPool) error {
-	intermediates := x509.NewCertPool()
-	for _, certificate := range certificates[1:] {
-		intermediates.AddCert(certificate)
-	}
-	chains, err := certificates[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
+func (s *TLSState) verifyNode(certificates, authorities []*x509.Certificate) error {
+	// As intermediates, the CAs yield the chains to their own issuers too, whose revocation also applies.
+	intermediates := createCertificatePool(slices.Concat(certificates[1:], authorities))
+	chains, err := certificates[0].Verify(x509.VerifyOptions{Roots: createCertificatePool(authorities), Intermediates: intermediates})
 	if err != nil {
 		return err
 	}
@@ -87,7 +124,7 @@ func (s *TLSState) verifyNode(certificates []*x509.Certificate, roots *x509.Cert
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, chain := range chains {
+	for _, chain := range append(chains, certificates) {
 		for _, certificate := range chain {
 			if serialNumber := certificate.SerialNumber.Text(16); s.revokedSerialNumbers[serialNumber] {
 				return fmt.Errorf("the certificate with serial=%s is revoked", serialNumber)
@@ -97,43 +134,88 @@ func (s *TLSState) verifyNode(certificates []*x509.Certificate, roots *x509.Cert
 	return nil
 }
 
-func (s *TLSState) readCertificates() error {
-	content, err := os.ReadFile(s.files.CAFile)
-	if err != nil {
-		return fmt.Errorf("cannot read CAFile=%q: %w", s.files.CAFile, err)
+func createCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(content) {
+	return pool
+}
+
+// readFile also removes byte order marks, which a concatenation leaves within a file.
+func readFile(name, path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %s=%q: %w", name, path, err)
+	}
+	return bytes.ReplaceAll(content, []byte("\ufeff"), nil), nil
+}
+
+func (s *TLSState) readToken() error {
+	if s.tokenFile == "" {
+		return nil
+	}
+	content, err := readFile(tokenFileVariable, s.tokenFile)
+	if err != nil {
+		return err
+	}
+	token := strings.TrimSpace(string(content))
+	if !utf8.ValidString(token) {
+		return fmt.Errorf("%s=%q is not valid UTF-8", tokenFileVariable, s.tokenFile)
+	}
+	// The file may be empty during its rotation.
+	s.accessToken = cmp.Or(token, s.accessToken)
+	return nil
+}
+
+func (s *TLSState) readCertificates() error {
+	content, err := readFile("CAFile", s.files.CAFile)
+	if err != nil {
+		return err
+	}
+	var authorities []*x509.Certificate
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, authority)
+		}
+	}
+	if len(authorities) == 0 {
 		return fmt.Errorf("CAFile=%q contains no PEM certificate", s.files.CAFile)
 	}
 	var certificate tls.Certificate
 	if s.files.CertificateFile != "" {
-		if certificate, err = tls.LoadX509KeyPair(s.files.CertificateFile, s.files.KeyFile); err != nil {
+		chain, chainError := readFile("CertificateFile", s.files.CertificateFile)
+		key, keyError := readFile("KeyFile", s.files.KeyFile)
+		if err = cmp.Or(chainError, keyError); err != nil {
+			return err
+		}
+		if certificate, err = tls.X509KeyPair(chain, key); err != nil {
 			return fmt.Errorf("cannot load CertificateFile=%q with KeyFile=%q: %w", s.files.CertificateFile, s.files.KeyFile, err)
 		}
 	}
-	s.roots, s.certificate = roots, &certificate
+	s.authorities, s.certificate = authorities, &certificate
 	return nil
 }
 
+// readRevocationList reports an invalid line only after it has added the numbers of all lines.
 func (s *TLSState) readRevocationList() error {
 	if s.files.RevocationListFile == "" {
 		return nil
 	}
-	content, err := os.ReadFile(s.files.RevocationListFile)
-	if err != nil {
-		return fmt.Errorf("cannot read RevocationListFile=%q: %w", s.files.RevocationListFile, err)
-	}
-	for _, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+	content, err := readFile("RevocationListFile", s.files.RevocationListFile)
+	for index, line := range strings.Split(string(content), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		if line = strings.TrimSpace(line); line == "" {
-			continue
+		line = strings.TrimSpace(line)
+		numbers := serialNumberPattern.FindAllString(line, -1)
+		if match := revocationLinePattern.FindStringSubmatch(line); match != nil {
+			numbers = match[1:]
+		} else if line != "" {
+			err = fmt.Errorf("line %d of RevocationListFile=%q is not a hexadecimal serial number", index+1, s.files.RevocationListFile)
 		}
-		number, ok := new(big.Int).SetString(strings.ReplaceAll(strings.TrimPrefix(line, "serial="), ":", ""), 16)
-		if !ok {
-			return fmt.Errorf("RevocationListFile=%q has the line %q, which is no hexadecimal number", s.files.RevocationListFile, line)
+		for _, digits := range numbers {
+			number, _ := new(big.Int).SetString(strings.ReplaceAll(digits, ":", ""), 16)
+			s.revokedSerialNumbers[number.Text(16)] = true
 		}
-		s.revokedSerialNumbers[number.Text(16)] = true
 	}
-	return nil
+	return err
 }

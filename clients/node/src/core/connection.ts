@@ -51,8 +51,19 @@ export class Connection {
 
   constructor(host: string, port: number, tls: TlsState | undefined, hello: Hello, listener: ConnectionListener) {
     this.#listener = listener;
-    // With TLS, this callback follows the checks of the certificate, which the access token must not precede.
-    const sendHello = (): void => this.sendFrame(toBinary(HelloSchema, hello));
+    // With TLS, this callback follows the verification of the chain. The access token must precede no check.
+    const sendHello = (): void => {
+      const socket = this.#socket;
+      const serialNumber = socket instanceof TLSSocket && tls?.findRevokedSerialNumber(socket.getPeerX509Certificate());
+      if (serialNumber) {
+        this.#fail(
+          FailureCode.UNAUTHENTICATED,
+          `the node's certificate is rejected: serial=${serialNumber} is revoked`,
+        );
+      } else {
+        this.sendFrame(toBinary(HelloSchema, { ...hello, accessToken: tls?.getAccessToken() ?? "" }));
+      }
+    };
     this.#socket = tls
       ? connectTls({ host, port, ...tls.createOptions() }, sendHello)
       : connectTcp(port, host, sendHello);

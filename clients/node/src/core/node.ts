@@ -70,7 +70,6 @@ export class Node implements ConnectionListener {
     const hello = create(HelloSchema, {
       protocolVersion: PROTOCOL_VERSION,
       clusterId: pool.clusterId,
-      accessToken: pool.accessToken,
       featureLevel: FEATURE_LEVEL,
     });
     this.connection = new Connection(address.host, address.port, pool.tls, hello, this);

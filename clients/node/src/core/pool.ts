@@ -12,14 +12,12 @@ export class Pool {
   readonly channels = new Map<string, Channel>();
   readonly handshakes = new HandshakeBackoff();
   readonly tls: TlsState | undefined;
-  readonly accessToken: string;
   clusterId = 0n;
   isClosed = false;
   readonly #nodes = new Map<string, Node>();
 
-  constructor(endpoints: string[], tls: TlsState | undefined, accessToken: string) {
+  constructor(endpoints: string[], tls: TlsState | undefined) {
     this.tls = tls;
-    this.accessToken = accessToken;
     for (const address of new Set(endpoints)) {
       this.endpoints.splice(Math.floor(Math.random() * (this.endpoints.length + 1)), 0, this.getNode(address));
     }

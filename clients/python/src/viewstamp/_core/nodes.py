@@ -14,10 +14,10 @@ from google.protobuf.message import DecodeError
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.connection import Connection
+from viewstamp._core.credentials import Credentials
 from viewstamp._core.handshakes import HandshakeBackoff
 from viewstamp._core.tasks import InternalTask
 from viewstamp.errors import InvalidArgumentError, UnavailableError
-from viewstamp.tls import Tls, TlsState
 
 PROTOCOL_VERSION = 1
 FEATURE_LEVEL = 5
@@ -79,15 +79,14 @@ class NodeListener(Protocol):
 class NodePool:
     """The nodes of one client by address, and the settings of their connections."""
 
-    def __init__(self, endpoints: list[str], tls: Tls | None, access_token: str) -> None:
-        self.access_token = access_token
+    def __init__(self, endpoints: list[str], credentials: Credentials | None) -> None:
+        self.credentials = credentials
         self.cluster_id = 0
         self.handshakes = HandshakeBackoff()
         self.listeners: list[NodeListener] = []
         self.pid = os.getpid()
         self.is_closed = False
         self._loop: asyncio.AbstractEventLoop | None = None
-        self.tls = TlsState(tls) if tls else None
         self._nodes: dict[str, Node] = {}
         self.endpoints = [self.get_node(address) for address in endpoints]
         random.shuffle(self.endpoints)
@@ -225,7 +224,7 @@ class Node:
             self._pool.handshakes.record_accept(self.address, clock.get_time())
             return connection
 
-        context = self._pool.tls.reload_files() if self._pool.tls else None
+        context = self._pool.credentials.reload_files() if self._pool.credentials else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(
@@ -263,16 +262,17 @@ class Node:
         if connection is not self._connection:
             connection.abort()
             return
-        if self._pool.tls is not None:
+        credentials = self._pool.credentials
+        if credentials is not None:
             try:
-                self._pool.tls.check_certificate(transport.get_extra_info("peercert"))
+                credentials.check_certificate(transport.get_extra_info("ssl_object"))
             except ssl.SSLError as error:
                 self._on_connection_lost(connection, error)
                 return
         hello = proto.Hello(
             protocol_version=PROTOCOL_VERSION,
             cluster_id=self._pool.cluster_id,
-            access_token=self._pool.access_token,
+            access_token=credentials.access_token if credentials else "",
             feature_level=FEATURE_LEVEL,
         )
         connection.send_frame(hello.SerializeToString())

@@ -8,6 +8,7 @@ from typing import Self
 from viewstamp._core.agent import AgentRegistrar
 from viewstamp._core.arguments import check_name, check_seconds
 from viewstamp._core.channel import Channel
+from viewstamp._core.credentials import Credentials
 from viewstamp._core.nodes import NodePool
 from viewstamp._core.tasks import InternalTask
 from viewstamp.aio._lease import is_in_shard_callback
@@ -86,18 +87,22 @@ def connect(
     `agent_socket` names the `viewstamp agent` that ends the sessions once this process has exited.
     The default is VIEWSTAMP_AGENT. Pass "" if subprocesses can outlive it and use its grants.
     """
+    token_file = None
     if endpoints is None:
         endpoints = os.environ.get("VIEWSTAMP_ENDPOINTS") or DEFAULT_ENDPOINT
         tls = tls or _read_tls_variables()
-        access_token = access_token or _read_token_variables()
+        if not access_token:
+            token_file = os.environ.get("VIEWSTAMP_ACCESS_TOKEN_FILE")
+            access_token = None if token_file else os.environ.get("VIEWSTAMP_ACCESS_TOKEN")
     if isinstance(endpoints, str):
         endpoints = endpoints.split(",")
     addresses = [check_name("endpoint", endpoint).strip() for endpoint in endpoints]
     if not addresses:
         raise InvalidArgumentError("endpoints is empty")
-    if access_token and tls is None:
+    if (access_token or token_file) and tls is None:
         raise InvalidArgumentError("access_token needs tls, because it would be sent in plain text")
-    pool = NodePool(list(dict.fromkeys(addresses)), tls, access_token or "")
+    credentials = Credentials(tls, access_token or "", token_file) if tls else None
+    pool = NodePool(list(dict.fromkeys(addresses)), credentials)
     if agent_socket is None:
         agent_socket = os.environ.get("VIEWSTAMP_AGENT", "")
     registrar = AgentRegistrar(agent_socket) if agent_socket else None
@@ -110,14 +115,3 @@ def _read_tls_variables() -> Tls | None:
     if ca_file is None and any(other_files):
         raise InvalidArgumentError("the other VIEWSTAMP_TLS_ variables need VIEWSTAMP_TLS_CA")
     return None if ca_file is None else Tls(ca_file, *other_files)
-
-
-def _read_token_variables() -> str | None:
-    token_file = os.environ.get("VIEWSTAMP_ACCESS_TOKEN_FILE")
-    if not token_file:
-        return os.environ.get("VIEWSTAMP_ACCESS_TOKEN")
-    try:
-        with open(token_file, encoding="utf-8-sig") as file:
-            return file.read().strip()
-    except OSError as error:
-        raise InvalidArgumentError(f"cannot read VIEWSTAMP_ACCESS_TOKEN_FILE: {error}") from None

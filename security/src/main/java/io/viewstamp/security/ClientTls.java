@@ -5,14 +5,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +32,6 @@ public final class ClientTls {
 
     ClientTls(Supplier<SslContext> currentContext) {
         this.currentContext = currentContext;
-    }
-
-    private ClientTls(ReloadableFiles<SslContext> files) {
-        this(() -> {
-            files.reloadFiles(false);
-            return files.getValue();
-        });
     }
 
     /** For a client that is identified by a token. */
@@ -74,19 +66,47 @@ public final class ClientTls {
         });
     }
 
-    /** A changed list creates a new context, because a resumed TLS session would skip the check of the certificate. */
     private static ClientTls loadContext(List<Path> files, @Nullable Path revocationListFile, ContextFactory factory)
             throws IOException {
-        Set<BigInteger> revoked = new HashSet<>();
-        return new ClientTls(new ReloadableFiles<>(
-                Stream.concat(files.stream(), Stream.ofNullable(revocationListFile))
-                        .toList(),
-                contents -> {
-                    if (revocationListFile != null) {
-                        revoked.addAll(RevocationList.parseSerialNumbers(revocationListFile, contents[files.size()]));
-                    }
-                    return factory.createContext(contents, revoked);
-                }));
+        return new ClientTls(new ContextLoader(files, revocationListFile, factory)::reloadContext);
+    }
+
+    /** Reloads the revocation list and the other files independently, so that neither is blocked while one is invalid. */
+    private static final class ContextLoader {
+        private final ContextFactory factory;
+        private final @Nullable RevocationList revocationList;
+        private final ReloadableFiles<byte[][]> files;
+        private Set<BigInteger> revokedSerialNumbers;
+
+        @SuppressWarnings("NullAway.Init") // The constructor of files calls applyContents.
+        private SslContext context;
+
+        ContextLoader(List<Path> paths, @Nullable Path revocationListFile, ContextFactory factory) throws IOException {
+            this.factory = factory;
+            revocationList = revocationListFile == null ? null : new RevocationList(revocationListFile);
+            revokedSerialNumbers = revocationList == null ? Set.of() : revocationList.reloadSerialNumbers();
+            files = new ReloadableFiles<>(paths, this::applyContents);
+        }
+
+        /** A changed list creates a new context, because a resumed TLS session would skip the check of the certificate. */
+        synchronized SslContext reloadContext() {
+            Set<BigInteger> revoked = revocationList == null ? Set.of() : revocationList.reloadSerialNumbers();
+            if (!revoked.equals(revokedSerialNumbers)) {
+                try {
+                    context = factory.createContext(files.getValue(), revoked);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                revokedSerialNumbers = revoked;
+            }
+            files.reloadFiles(false);
+            return context;
+        }
+
+        private byte[][] applyContents(byte[][] contents) throws IOException {
+            context = factory.createContext(contents, revokedSerialNumbers);
+            return contents;
+        }
     }
 
     static SslContextBuilder createBuilder(ClusterTrustManager trustManager, List<X509Certificate> ownChain) {

@@ -7,6 +7,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -19,8 +22,12 @@ final class ClusterTrustManager implements X509TrustManager {
     /** TLS 1.3 does not derive a key type from the cipher suite. */
     private static final String AUTHENTICATION_TYPE = "UNKNOWN";
 
-    private final X509TrustManager delegate;
+    private final List<X509Certificate> authorities;
     private final Set<BigInteger> revokedSerialNumbers;
+    private volatile Anchors anchors;
+
+    /** PKIX ignores the validity period of a trust anchor, so {@code delegate} gets only the CAs that are valid. */
+    private record Anchors(List<X509Certificate> certificates, X509TrustManager delegate) {}
 
     ClusterTrustManager(Path caFile, byte[] content) throws IOException {
         this(caFile, content, Set.of());
@@ -28,17 +35,26 @@ final class ClusterTrustManager implements X509TrustManager {
 
     ClusterTrustManager(Path caFile, byte[] content, Set<BigInteger> revokedSerialNumbers) throws IOException {
         this.revokedSerialNumbers = Set.copyOf(revokedSerialNumbers);
+        authorities = Pem.parseCertificates(caFile, content);
+        try {
+            anchors = createAnchors(authorities);
+        } catch (CertificateException e) {
+            throw new IOException("cannot trust " + caFile + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Anchors createAnchors(List<X509Certificate> certificates) throws CertificateException {
         try {
             KeyStore store = KeyStore.getInstance("JKS");
             store.load(null, null);
-            for (X509Certificate certificate : Pem.parseCertificates(caFile, content)) {
+            for (X509Certificate certificate : certificates) {
                 store.setCertificateEntry("ca" + store.size(), certificate);
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(store);
-            delegate = (X509TrustManager) factory.getTrustManagers()[0];
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot trust " + caFile + ": " + e.getMessage(), e);
+            return new Anchors(certificates, (X509TrustManager) factory.getTrustManagers()[0]);
+        } catch (GeneralSecurityException | IOException e) {
+            throw new CertificateException(e.getMessage(), e);
         }
     }
 
@@ -53,7 +69,7 @@ final class ClusterTrustManager implements X509TrustManager {
         if (identity.kind() != Identity.Kind.NODE) {
             throw new CertificateException("the server has the certificate of " + identity + ", not of a node");
         }
-        for (X509Certificate certificate : chain) {
+        for (X509Certificate certificate : appendIssuers(List.of(chain))) {
             if (revokedSerialNumbers.contains(certificate.getSerialNumber())) {
                 throw new CertificateException(
                         "the certificate of %s is revoked: the revocation list has serial number %X"
@@ -75,6 +91,7 @@ final class ClusterTrustManager implements X509TrustManager {
                     e);
         }
         try {
+            X509TrustManager delegate = getDelegate();
             if (asServer) {
                 delegate.checkServerTrusted(chain, AUTHENTICATION_TYPE);
             } else {
@@ -88,8 +105,62 @@ final class ClusterTrustManager implements X509TrustManager {
         return identity;
     }
 
+    private X509TrustManager getDelegate() throws CertificateException {
+        List<X509Certificate> valid =
+                authorities.stream().filter(ClusterTrustManager::isValidNow).toList();
+        if (valid.isEmpty()) {
+            X509Certificate first = authorities.get(0);
+            throw new CertificateException(
+                    "its CA is valid only from " + first.getNotBefore().toInstant() + " to "
+                            + first.getNotAfter().toInstant());
+        }
+        Anchors current = anchors;
+        if (!current.certificates().equals(valid)) {
+            current = createAnchors(valid);
+            anchors = current;
+        }
+        return current.delegate();
+    }
+
+    /**
+     * Returns a verified {@code chain} and the valid CAs above it, which its holder need not present. Their revocation or
+     * expiry applies to the holder.
+     */
+    List<X509Certificate> appendIssuers(List<X509Certificate> chain) {
+        List<X509Certificate> certificates = new ArrayList<>(chain);
+        for (int index = 0; index < certificates.size(); index++) {
+            for (X509Certificate authority : authorities) {
+                // The only CA is the anchor of every verified chain, which saves a check of a signature.
+                if (!certificates.contains(authority)
+                        && isValidNow(authority)
+                        && (authorities.size() == 1 || isIssuer(authority, certificates.get(index)))) {
+                    certificates.add(authority);
+                }
+            }
+        }
+        return certificates;
+    }
+
+    private static boolean isIssuer(X509Certificate authority, X509Certificate certificate) {
+        if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
+            return false;
+        }
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+
+    private static boolean isValidNow(X509Certificate certificate) {
+        Instant now = Instant.now();
+        return !now.isBefore(certificate.getNotBefore().toInstant())
+                && !now.isAfter(certificate.getNotAfter().toInstant());
+    }
+
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return delegate.getAcceptedIssuers();
+        return authorities.toArray(X509Certificate[]::new);
     }
 }

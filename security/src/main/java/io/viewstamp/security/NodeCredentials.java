@@ -47,7 +47,7 @@ record NodeCredentials(
         return new NodeCredentials(
                 trustManager,
                 chain.get(0),
-                Verifier.findExpiry(chain),
+                Verifier.findExpiry(trustManager.appendIssuers(chain)),
                 ClientTls.createBuilder(trustManager, chain)
                         .keyManager(key, chain)
                         .applicationProtocolConfig(createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME))

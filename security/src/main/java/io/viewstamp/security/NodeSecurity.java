@@ -134,7 +134,7 @@ public final class NodeSecurity implements AutoCloseable {
         return clientTls;
     }
 
-    /** Returns the end of the validity of the node's current certificate, or that of an intermediate if it is earlier. */
+    /** Returns the end of the validity of the node's current certificate, or that of one of its CAs if it is earlier. */
     public Instant getCertificateExpiry() {
         return credentials.getValue().expiry();
     }

@@ -98,6 +98,7 @@ final class ReloadableFiles<T> {
     }
 
     private static byte[] readFile(Path file) throws IOException {
+        SecretPaths.checkPath(file);
         try (InputStream input = Files.newInputStream(file)) {
             byte[] content = input.readNBytes(MAX_FILE_BYTES);
             if (input.read() >= 0) {

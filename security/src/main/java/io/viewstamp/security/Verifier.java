@@ -19,7 +19,7 @@ record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
     /** Either argument may be empty. With both, the certificate must be valid, and the token selects the client. */
     Grant verifyCredentials(X509Certificate[] chain, String token) throws AuthenticationException {
         Identity identity = chain.length == 0 ? null : verifyCertificate(chain);
-        Instant expiry = findExpiry(List.of(chain));
+        Instant expiry = findExpiry(trustManager.appendIssuers(List.of(chain)));
         if (!token.isEmpty()) {
             AccessPolicy.Token known = verifyToken(token);
             return new Grant(this, null, known.principal(), known.expiry().isBefore(expiry) ? known.expiry() : expiry);
@@ -48,7 +48,7 @@ record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
     private Identity verifyCertificate(X509Certificate[] chain) throws AuthenticationException {
         try {
             Identity identity = trustManager.verifyChain(chain, false);
-            for (X509Certificate certificate : chain) {
+            for (X509Certificate certificate : trustManager.appendIssuers(List.of(chain))) {
                 if (policy.revokedSerialNumbers().contains(certificate.getSerialNumber())) {
                     throw new AuthenticationException("the certificate of " + identity + " is revoked");
                 }

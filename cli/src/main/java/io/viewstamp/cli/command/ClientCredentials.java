@@ -3,6 +3,7 @@ package io.viewstamp.cli.command;
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.security.ByteOrderMark;
 import io.viewstamp.security.ClientTls;
+import io.viewstamp.security.SecretPaths;
 import io.viewstamp.security.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +11,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The options by which a client command trusts a cluster and identifies itself. None has a secret as its value. */
@@ -18,6 +24,7 @@ final class ClientCredentials {
     static final List<String> OPTION_NAMES =
             List.of("--tls-ca", "--tls-certificate", "--tls-key", "--access-token-file", "--tls-revocation-list");
 
+    private static final Logger LOG = LoggerFactory.getLogger(ClientCredentials.class);
     private static final String TOKEN_VARIABLE = "VIEWSTAMP_ACCESS_TOKEN";
 
     @Option(
@@ -81,7 +88,23 @@ final class ClientCredentials {
         } catch (IOException e) {
             throw CommandException.ofUsage(CommandException.describe(e));
         }
-        return builder.accessToken(() -> token);
+        return builder.accessToken(tokenFile == null ? () -> token : createTokenSupplier(tokenFile, token));
+    }
+
+    /** Reads {@code file} for each connection. While it is invalid, as during its rotation, the last token stays in use. */
+    static Supplier<String> createTokenSupplier(Path file, String firstToken) {
+        AtomicReference<String> lastToken = new AtomicReference<>(firstToken);
+        return () -> {
+            try {
+                // A pipe can be read only once, and a second opening could block.
+                if (Files.isRegularFile(file)) {
+                    lastToken.set(readToken(file));
+                }
+            } catch (CommandException e) {
+                LOG.warn("The previous access token stays in use: {}", e.getMessage());
+            }
+            return Objects.requireNonNull(lastToken.get());
+        };
     }
 
     /** Returns the variables that give a child process the same options. */
@@ -100,6 +123,11 @@ final class ClientCredentials {
     }
 
     private static String readToken(Path file) {
+        try {
+            SecretPaths.checkPath(file);
+        } catch (IOException e) {
+            throw CommandException.ofUsage("--access-token-file: " + e.getMessage());
+        }
         try {
             String token = ByteOrderMark.removeMarks(Files.readString(file)).strip();
             if (!token.matches("\\p{Graph}{1,1024}")) {

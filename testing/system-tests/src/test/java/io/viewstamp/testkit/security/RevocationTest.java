@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import io.viewstamp.cli.security.CertificateAuthority;
+import io.viewstamp.cli.security.Credential;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.Watch;
@@ -16,9 +18,14 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +56,37 @@ class RevocationTest extends SecuredClusterFixture {
                     throw e;
                 }
             }
+        }
+    }
+
+    @Test
+    void revocationOfACaAppliesToHoldersThatDoNotPresentIt() throws Exception {
+        Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+        TlsFiles authorityFiles = Credential.getCaFiles(otherDirectory);
+        TlsFiles files = Credential.getFiles(otherDirectory, toClient("reader"));
+        CertificateAuthority authority = CertificateAuthority.generateAuthority();
+        authority.credential().writeFiles(authorityFiles);
+        authority
+                .issueCertificate(toClient("reader"), List.of(), Instant.now().plus(Duration.ofDays(1)))
+                .writeFiles(files);
+        Files.write(caFile, Files.readAllBytes(authorityFiles.certificateFile()), StandardOpenOption.APPEND);
+        Polling.waitUntil("the reload of the CA file", TIMEOUT, () -> isAccepted(files));
+
+        try (RawConnection raw = connectRaw(files)) {
+            assertThat(raw.sendHello(Hello.newBuilder()).hasFailure()).isFalse();
+            revokeCertificate(authorityFiles);
+            writeAccessFile();
+            assertClosed(raw::readFrame);
+        }
+        assertThat(isAccepted(files)).isFalse();
+        assertThat(isAccepted(credentials.getFiles(toClient("reader")))).isTrue();
+    }
+
+    private static boolean isAccepted(TlsFiles files) {
+        try (RawConnection raw = connectRaw(files)) {
+            return !raw.sendHello(Hello.newBuilder()).hasFailure();
+        } catch (Exception e) {
+            return false;
         }
     }
 

@@ -11,6 +11,8 @@ public final class Cases {
             new Case("large-revisions", KeyCases::checkLargeRevisions),
             new Case("bad-arguments", ErrorCases::checkBadArguments),
             new Case("credentials", ErrorCases::checkCredentials),
+            new Case("certificate-chains", context -> new TlsCases(context).checkChains()),
+            new Case("credential-files", context -> new TlsCases(context).checkFiles()),
             new Case("unreachable-cluster", ErrorCases::checkUnreachableCluster),
             new Case("replaced-namespace", ErrorCases::checkReplacedNamespace),
             new Case("lost-responses", RetryCases::checkLostResponses),

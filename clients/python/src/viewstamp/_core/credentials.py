@@ -1,0 +1,144 @@
+"""The files of a client's TLS settings and access token, and the check of a node's certificate."""
+
+import logging
+import os
+import re
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+from viewstamp.errors import InvalidArgumentError
+from viewstamp.tls import Tls
+
+_IDENTITY_URI = re.compile(r"viewstamp://(node|client)/[A-Za-z0-9][\w.-]{0,252}", re.ASCII)
+_SECRET = re.compile(r"-----BEGIN|^\s*viewstamp_[\w-]{43}\s*$")
+_REVOCATION_LINE = re.compile(r"(?:serial=)?([0-9a-fA-F][0-9a-fA-F:]*)")
+# What an invalid line probably means to revoke.
+_SERIAL_NUMBER = re.compile(r"[0-9a-fA-F][0-9a-fA-F:]{7,}")
+_TOKEN_FILE_VARIABLE = "VIEWSTAMP_ACCESS_TOKEN_FILE"
+
+_logger = logging.getLogger("viewstamp")
+
+
+class Credentials:
+    """The latest valid contents of a client's files."""
+
+    def __init__(self, tls: Tls, access_token: str = "", token_file: str | None = None) -> None:
+        for name, path in (*vars(tls).items(), (_TOKEN_FILE_VARIABLE, token_file)):
+            if _SECRET.search(str(path)):
+                raise InvalidArgumentError(f"{name} must be a path, not PEM text or a token")
+        self.access_token = access_token
+        # Only grows, so that a half-written file trusts no node again.
+        self.revoked_serial_numbers: set[int] = set()
+        self._tls = tls
+        self._token_file = token_file
+        self._logged_problems: dict[Callable[[], None], str] = {}
+        self._read_token()
+        # A pipe can be read only once, and a second opening could block.
+        if token_file and not os.path.isfile(token_file):
+            self._token_file = None
+        self._read_revocation_list()
+        self._read_certificates()
+
+    def reload_files(self) -> ssl.SSLContext:
+        """Returns a context that checks no name, so each connection needs `check_certificate`."""
+        for read_file in (self._read_token, self._read_revocation_list, self._read_certificates):
+            try:
+                read_file()
+                self._logged_problems.pop(read_file, None)
+            except InvalidArgumentError as error:
+                if self._logged_problems.get(read_file) != str(error):
+                    self._logged_problems[read_file] = str(error)
+                    _logger.warning("a file is invalid, and its earlier contents apply: %s", error)
+        return self._context
+
+    def check_certificate(self, connection: Any) -> None:
+        """Raises ssl.SSLError unless the ssl.SSLObject's peer is a node, and is not revoked."""
+        check_node_identity(connection.getpeercert().get("subjectAltName", []))
+        if not self.revoked_serial_numbers:
+            return
+        # The public methods need Python 3.13, and return no serial numbers.
+        chain = [entry.get_info() for entry in connection._sslobj.get_verified_chain()]
+        presented = [entry.get_info() for entry in connection._sslobj.get_unverified_chain()]
+        authorities = connection.context.get_ca_certs()
+        # The verified chain ends at its first CA of the file. Those above it are found by name.
+        for _ in authorities:
+            issuers = [entry for entry in authorities if entry["subject"] == chain[-1]["issuer"]]
+            if issuers and chain[-1]["subject"] != chain[-1]["issuer"]:
+                chain.append(min(issuers, key=self._is_revoked))
+        for certificate in filter(self._is_revoked, chain + presented):
+            message = f"the certificate with serial={certificate['serialNumber']} is revoked"
+            raise ssl.SSLError(ssl.SSL_ERROR_SSL, message)
+
+    def _is_revoked(self, certificate: dict[str, Any]) -> bool:
+        return int(certificate["serialNumber"], 16) in self.revoked_serial_numbers
+
+    def _read_token(self) -> None:
+        if self._token_file:
+            # The file may be empty during its rotation.
+            token = _read_text(_TOKEN_FILE_VARIABLE, self._token_file).strip()
+            self.access_token = token or self.access_token
+
+    def _read_revocation_list(self) -> None:
+        """Reports an invalid line only after it has added the numbers of all lines."""
+        path, invalid_line_number = self._tls.revocation_list_file, 0
+        if path is None:
+            return
+        for line_number, line in enumerate(_read_text("revocation_list_file", path).split("\n"), 1):
+            entry = line.partition("#")[0].strip()
+            match = _REVOCATION_LINE.fullmatch(entry)
+            if entry and not match:
+                invalid_line_number = line_number
+            for digits in match.groups() if match else _SERIAL_NUMBER.findall(entry):
+                self.revoked_serial_numbers.add(int(digits.replace(":", ""), 16))
+        if invalid_line_number:
+            raise InvalidArgumentError(
+                f"line {invalid_line_number} of revocation_list_file={path} "
+                "is not a hexadecimal serial number"
+            )
+
+    def _read_certificates(self) -> None:
+        tls = self._tls
+        if (tls.certificate_file is None) != (tls.key_file is None):
+            raise InvalidArgumentError(
+                f"{tls} needs both certificate_file and key_file, or neither"
+            )
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False
+        # The cluster's CA may be an intermediate.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        try:
+            context.load_verify_locations(tls.ca_file)
+        except OSError as error:
+            raise InvalidArgumentError(f"cannot load ca_file={tls.ca_file}: {error}") from None
+        try:
+            if tls.certificate_file is not None:
+                # Without a password, OpenSSL would prompt on the terminal for an encrypted key.
+                context.load_cert_chain(tls.certificate_file, tls.key_file, password=b"")
+        except OSError as error:
+            raise InvalidArgumentError(
+                f"cannot load certificate_file={tls.certificate_file} "
+                f"with key_file={tls.key_file}: {error}"
+            ) from None
+        self._context = context
+
+
+def _read_text(name: str, path: str | os.PathLike[str]) -> str:
+    """Also removes the byte order marks of concatenated files."""
+    try:
+        with open(path, encoding="utf-8", errors="replace") as file:
+            return file.read().replace("\ufeff", "")
+    except OSError as error:
+        raise InvalidArgumentError(f"cannot read {name}={path}: {error.strerror}") from None
+
+
+def check_node_identity(alternative_names: list[tuple[str, str]]) -> None:
+    """Raises ssl.SSLError unless the names are a node's. The same CA signs for clients."""
+    identities = [
+        name for kind, name in alternative_names if kind == "URI" and _IDENTITY_URI.fullmatch(name)
+    ]
+    if len(identities) != 1 or not identities[0].startswith("viewstamp://node/"):
+        raise ssl.SSLError(
+            ssl.SSL_ERROR_SSL, f"the server's certificate names {identities}, not one node"
+        )
