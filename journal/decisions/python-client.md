@@ -54,5 +54,5 @@ That is 1.8 to 2.0 times the puts, 2.6 to 3.6 times the gets, and 2.9 to 4.3 tim
 
 - The loss of all shards was not sliced, so tens of thousands of them blocked the event loop for seconds. That is [fixed](../bugs/python-leave-misses-renewals.md).
 - Resignations share the write queue with the application's puts.
-- The revocation list applies only to a node's own certificate. Python has no public access to the verified chain before 3.13.
+- The revocation list applied only to a node's own certificate. That is [fixed](../bugs/revoked-intermediate-is-accepted.md).
 - Only Linux was tested.
