@@ -376,7 +376,8 @@ public final class NamespaceCommands {
                     isCatalog ? Optional.empty() : LockWaitReport.reportWait(client.getAdmin(), name, getTerminal());
             if (!isCatalog && isEmpty(client)) {
                 getTerminal()
-                        .printDiagnostic("no key has survived; to use a backup, delete the namespace and restore it");
+                        .printDiagnostic("no key has survived; to use a backup, delete the namespace and restore it."
+                                + " A continuous backup needs --at-revision; restore names the revision");
                 return reportRoute("replaced namespace " + name + " with an empty one", route, wait);
             }
             return reportRoute("recovered namespace " + name, route, wait);

@@ -1,8 +1,10 @@
 package io.viewstamp.cli.admin;
 
+import io.viewstamp.cli.backup.GroupLosses;
 import io.viewstamp.cli.backup.HistoryDirectory;
 import io.viewstamp.cli.backup.HistoryReader;
 import io.viewstamp.cli.backup.HistoryReader.RestorePoint;
+import io.viewstamp.cli.backup.ListRecord;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
@@ -92,6 +94,9 @@ public final class RestoreCommand extends TransferCommand {
     /** Turns each history into an ordinary backup first, so that a gap or damage is refused before any namespace is created. */
     private void restoreHistories(ViewstampClient client, SortedMap<String, HistoryDirectory> histories)
             throws IOException {
+        if (allNamespaces) {
+            new ListRecord(file).checkComplete(restorePoint.time);
+        }
         try (PartialDirectory backups =
                 new PartialDirectory(Path.of(System.getProperty("java.io.tmpdir")), "viewstamp-restore")) {
             for (Map.Entry<String, HistoryDirectory> history :
@@ -125,6 +130,9 @@ public final class RestoreCommand extends TransferCommand {
         Optional<RestorePoint> point =
                 restorePoint.findPoint(reader).filter(found -> !(allNamespaces && found.isDeleted()));
         if (point.isPresent()) {
+            if (!restorePoint.isPresent()) {
+                GroupLosses.checkLatestState(history, point.get());
+            }
             reader.writeBackup(point.get(), backup);
             getTerminal()
                     .printDiagnostic("read revision " + point.get().revision() + " of "

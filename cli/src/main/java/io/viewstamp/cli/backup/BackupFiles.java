@@ -12,6 +12,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes backups so that a path holds either its earlier content or a complete, durable backup. */
 public final class BackupFiles {
@@ -22,6 +24,15 @@ public final class BackupFiles {
         T writeTo(OutputStream output) throws IOException;
     }
 
+    /** Covers SIGINT and SIGTERM, which skip finally blocks. {@code deleteOnExit} would keep an entry for each file ever written. */
+    private static final Set<Path> OPEN_PARTIAL_FILES = ConcurrentHashMap.newKeySet();
+
+    static {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> OPEN_PARTIAL_FILES.forEach(file -> file.toFile().delete())));
+    }
+
     private BackupFiles() {}
 
     public static <T> T replaceFile(Path file, Source<T> source) throws IOException {
@@ -30,8 +41,7 @@ public final class BackupFiles {
         }
         Path target = Files.exists(file) ? file.toRealPath() : file;
         Path partial = Files.createTempFile(getParent(target), target.getFileName() + ".", PARTIAL_SUFFIX);
-        // Covers SIGINT and SIGTERM, which skip the finally block.
-        partial.toFile().deleteOnExit();
+        OPEN_PARTIAL_FILES.add(partial);
         try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
             T result = source.writeTo(new BufferedOutputStream(Channels.newOutputStream(channel)));
             channel.force(true);
@@ -39,7 +49,13 @@ public final class BackupFiles {
             return result;
         } finally {
             Files.deleteIfExists(partial);
+            OPEN_PARTIAL_FILES.remove(partial);
         }
+    }
+
+    /** Creates an empty file durably. */
+    static void createMarkerFile(Path file) throws IOException {
+        replaceFile(file, _ -> file);
     }
 
     public static void moveDurably(Path source, Path target) throws IOException {

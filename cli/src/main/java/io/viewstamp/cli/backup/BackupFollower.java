@@ -2,20 +2,24 @@ package io.viewstamp.cli.backup;
 
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.UnavailableException;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.NamespaceLists;
 import io.viewstamp.protocol.Route;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +28,14 @@ import java.util.concurrent.TimeUnit;
 /** Runs a {@link NamespaceFollower} for one namespace or for all, until one of them fails or the thread is interrupted. */
 public final class BackupFollower implements AutoCloseable {
     private static final long LIST_INTERVAL_MILLIS = 500;
-    private static final String LAST_LIST_FILE_NAME = "last-list-time";
 
     private final FollowerContext context;
     private final FileChannel lockChannel;
     private final Map<String, Thread> threadsByNamespace = new ConcurrentHashMap<>();
+
+    /** The list includes a deleted group until its name is free. A history for it would be empty, and make a restore of all fail. */
+    private final Map<String, Long> deletedGroupIdsByNamespace = new ConcurrentHashMap<>();
+
     private final BlockingQueue<CommandException> failures = new ArrayBlockingQueue<>(1);
 
     /** Creates the directory, and locks it against other followers. */
@@ -47,29 +54,44 @@ public final class BackupFollower implements AutoCloseable {
 
     /** Follows the name {@code namespace}, also across its deletion. It must exist, or have a history in the directory. */
     public void followNamespace(String namespace) throws IOException, InterruptedException {
-        if (!Files.exists(
-                HistoryDirectory.forNamespace(context.directory(), namespace).path())) {
+        HistoryDirectory history = HistoryDirectory.forNamespace(context.directory(), namespace);
+        if (Files.exists(history.path())) {
+            checkClusterId();
+            deleteUnneededFiles(history);
+        } else {
             var _ = context.client().getNamespace(namespace).getInfo();
+            checkClusterId();
         }
-        checkClusterId();
-        new NamespaceFollower(context, namespace, 0).followNamespace(false);
+        new NamespaceFollower(context, namespace, history.getAbsenceFile().readMillis()).followNamespace(false);
     }
 
     public void followAllNamespaces() throws IOException, InterruptedException {
         checkClusterId();
-        // A namespace may have been deleted since the last run.
-        for (String namespace :
-                HistoryDirectory.listHistories(context.directory()).keySet()) {
-            startFollower(namespace, 0);
+        ListRecord listRecord = new ListRecord(context.directory());
+        long lastListMillis = listRecord.readCompleteMillis();
+        Map<String, HistoryDirectory> histories = HistoryDirectory.listHistories(context.directory());
+        for (HistoryDirectory history : histories.values()) {
+            deleteUnneededFiles(history);
         }
-        long lastListMillis = readLastListTime();
+        // A namespace may have been deleted since the last run.
+        for (Map.Entry<String, HistoryDirectory> history : histories.entrySet()) {
+            startFollower(history.getKey(), 0, findAbsenceTime(history.getValue(), lastListMillis));
+        }
         String lastProblem = "";
         while (true) {
             long startMillis = context.clock().millis();
-            String problem = startNewFollowers(lastListMillis);
+            NamespaceList list = listNamespaces();
+            String problem = list.getIncompleteReason();
+            if (NamespaceLists.isFiltered(list)) {
+                listRecord.recordFilteredList();
+                throw new CommandException(ExitCode.UNAVAILABLE, "--all would omit namespaces: " + problem);
+            }
+            for (Route route : list.getNamespacesList()) {
+                startFollower(route.getNamespace(), route.getGroupId(), lastListMillis);
+            }
             if (problem.isEmpty()) {
                 lastListMillis = startMillis;
-                writeLastListTime(startMillis);
+                listRecord.recordCompleteList(startMillis);
             } else if (lastProblem.isEmpty()) {
                 context.diagnostics().accept("new namespaces may be omitted until they can be listed: " + problem);
             }
@@ -81,55 +103,70 @@ public final class BackupFollower implements AutoCloseable {
         }
     }
 
-    /** Returns the time of the last complete list, or 0. A namespace without a history did not exist then. */
-    private long readLastListTime() throws IOException {
-        Path file = context.directory().resolve(LAST_LIST_FILE_NAME);
-        return Files.exists(file) && Files.size(file) == Long.BYTES
-                ? ByteBuffer.wrap(Files.readAllBytes(file)).getLong()
-                : 0;
+    /** Precedes every write, because the disk may be full. */
+    private void deleteUnneededFiles(HistoryDirectory history) throws IOException {
+        history.deletePartialFiles();
+        history.deleteExpiredFiles(
+                context.clock().millis() - context.retention().toMillis());
     }
 
-    /** Overwrites the file without a sync, because an earlier time only makes a restore refuse more times. */
-    private void writeLastListTime(long timeMillis) throws IOException {
-        Files.write(
-                context.directory().resolve(LAST_LIST_FILE_NAME),
-                ByteBuffer.allocate(Long.BYTES).putLong(timeMillis).array(),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-    }
-
-    /** Returns why the list of namespaces may be incomplete, or an empty string. */
-    private String startNewFollowers(long absentMillis) throws IOException {
+    /** Returns when an earlier run last saw the name absent, or 0. Without an absence file, no list has had it since its deletion. */
+    private static long findAbsenceTime(HistoryDirectory history, long lastListMillis) throws IOException {
+        if (Files.exists(history.getAbsenceFile().path())) {
+            return history.getAbsenceFile().readMillis();
+        }
+        Map.Entry<Long, Path> last = history.listLogFiles().lastEntry();
         try {
-            NamespaceList list = context.client()
-                    .getAdmin()
-                    .call(AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
-                    .getNamespaces();
-            for (Route route : list.getNamespacesList()) {
-                startFollower(route.getNamespace(), absentMillis);
-            }
-            return list.getIncompleteReason();
-        } catch (UnavailableException e) {
-            return String.valueOf(e.getMessage());
+            long deletedMillis =
+                    last == null ? 0 : LogHeader.readHeader(last.getValue()).deletedMillis();
+            return deletedMillis == 0 ? 0 : Math.max(deletedMillis, lastListMillis);
+        } catch (CommandException _) {
+            // The follower reports the damaged log.
+            return 0;
         }
     }
 
-    private void startFollower(String namespace, long absentMillis) throws IOException {
+    private NamespaceList listNamespaces() {
+        try {
+            return context.client()
+                    .getAdmin()
+                    .call(AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
+                    .getNamespaces();
+        } catch (UnavailableException e) {
+            return NamespaceList.newBuilder()
+                    .setIncompleteReason(String.valueOf(e.getMessage()))
+                    .build();
+        }
+    }
+
+    /** @param groupId the listed group of the name, or 0 */
+    private void startFollower(String namespace, long groupId, long absentMillis) throws IOException {
         if (!threadsByNamespace.containsKey(namespace)) {
-            // The history must exist before the time of the list is stored.
-            BackupFiles.createPrivateDirectory(HistoryDirectory.forNamespace(context.directory(), namespace)
-                    .path());
+            boolean wasDeleted = Objects.equals(deletedGroupIdsByNamespace.get(namespace), groupId);
+            if (!wasDeleted) {
+                // Both files must exist before the time of the list is stored.
+                HistoryDirectory history = HistoryDirectory.forNamespace(context.directory(), namespace);
+                BackupFiles.createPrivateDirectory(history.path());
+                if (absentMillis != 0) {
+                    history.getAbsenceFile().writeMillis(absentMillis);
+                }
+            }
             Thread thread = Thread.ofVirtual()
                     .name("follower-" + namespace)
-                    .unstarted(() -> runFollower(namespace, absentMillis));
+                    .uncaughtExceptionHandler((_, failure) -> failures.offer(new CommandException(
+                            ExitCode.NEGATIVE, "cannot back up namespace " + namespace + ": " + failure.getMessage())))
+                    .unstarted(() -> runFollower(namespace, groupId, wasDeleted, absentMillis));
             threadsByNamespace.put(namespace, thread);
             thread.start();
         }
     }
 
-    private void runFollower(String namespace, long absentMillis) {
+    private void runFollower(String namespace, long groupId, boolean wasDeleted, long absentMillis) {
         try {
-            new NamespaceFollower(context, namespace, absentMillis).followNamespace(true);
+            if (!wasDeleted || isServing(namespace)) {
+                new NamespaceFollower(context, namespace, absentMillis).followNamespace(true);
+            }
+            deletedGroupIdsByNamespace.put(namespace, groupId);
             threadsByNamespace.remove(namespace);
         } catch (InterruptedException _) {
             // The follower is being closed.
@@ -139,9 +176,14 @@ public final class BackupFollower implements AutoCloseable {
                     HistoryDirectory.forNamespace(context.directory(), namespace)
                             .path(),
                     e));
-        } catch (RuntimeException e) {
-            failures.offer(new CommandException(
-                    ExitCode.NEGATIVE, "cannot back up namespace " + namespace + ": " + e.getMessage()));
+        }
+    }
+
+    private boolean isServing(String namespace) {
+        try {
+            return context.client().getNamespace(namespace).getInfo().getLifecycle() == NamespaceInfo.Lifecycle.ACTIVE;
+        } catch (NamespaceNotFoundException | UnavailableException _) {
+            return false;
         }
     }
 
@@ -167,7 +209,19 @@ public final class BackupFollower implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        threadsByNamespace.values().forEach(Thread::interrupt);
-        lockChannel.close();
+        List<Thread> threads = List.copyOf(threadsByNamespace.values());
+        threads.forEach(Thread::interrupt);
+        boolean isInterrupted = Thread.interrupted();
+        // The lock must outlast the last write.
+        try (lockChannel) {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException _) {
+            isInterrupted = true;
+        }
+        if (isInterrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

@@ -30,7 +30,8 @@ final class BackupMerger {
             Path outputFile)
             throws IOException {
         BackupFile.Summary base = BackupFile.readBlocks(baseFile, (_, _) -> {});
-        if (base.total().revision() != baseRevision || base.source().getGroupId() != header.groupId()) {
+        if (base.total().revision() != baseRevision
+                || !header.mayBelongTo(base.source().getGroupId())) {
             throw CommandException.ofUsage(
                     "backup file " + baseFile + " has revision " + base.total().revision() + " of group_id="
                             + Long.toUnsignedString(base.source().getGroupId())

@@ -61,6 +61,12 @@ final class ChangeLogWriter {
         return new ChangeLogWriter(new ChangeLog(file, header));
     }
 
+    /** Renames the log, which must have no uncommitted record, and returns its next writer. */
+    ChangeLogWriter moveTo(Path target) throws IOException {
+        BackupFiles.moveDurably(file, target);
+        return new ChangeLogWriter(new ChangeLog(target, header));
+    }
+
     LogHeader getHeader() {
         return header;
     }

@@ -6,6 +6,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -13,12 +14,14 @@ import java.util.TreeMap;
 
 /**
  * The continuous backup of one namespace: the directory NAME.history, with the full backups REVISION.backup and the logs
- * REVISION.changes, which have the changes after that revision. Revisions rise also across the groups of a name.
+ * REVISION.changes, which have the changes after that revision. Revisions rise also across the groups of a name. The empty file
+ * REVISION.successor marks the first log of a group whose predecessor may have been lost.
  */
 public record HistoryDirectory(Path path) {
     private static final String SUFFIX = ".history";
     private static final String BASE_SUFFIX = ".backup";
     private static final String LOG_SUFFIX = ".changes";
+    private static final String SUCCESSOR_SUFFIX = ".successor";
     private static final int REVISION_DIGIT_COUNT = 19;
 
     static HistoryDirectory forNamespace(Path parent, String namespace) {
@@ -49,6 +52,20 @@ public record HistoryDirectory(Path path) {
         return getPath(revision, LOG_SUFFIX);
     }
 
+    /** Of the first log after a gap, while its full backup is being written. */
+    Path getPendingLogPath() {
+        return path.resolve("next" + LOG_SUFFIX + BackupFiles.PARTIAL_SUFFIX);
+    }
+
+    Path getSuccessorPath(long revision) {
+        return getPath(revision, SUCCESSOR_SUFFIX);
+    }
+
+    /** When the name was last seen not to exist, while it may have a namespace without a log. */
+    TimeFile getAbsenceFile() {
+        return new TimeFile(path.resolve("last-absence-time"));
+    }
+
     private Path getPath(long revision, String suffix) {
         return path.resolve(String.format(Locale.ROOT, "%0" + REVISION_DIGIT_COUNT + "d%s", revision, suffix));
     }
@@ -59,6 +76,10 @@ public record HistoryDirectory(Path path) {
 
     NavigableMap<Long, Path> listLogFiles() throws IOException {
         return listFiles(LOG_SUFFIX);
+    }
+
+    NavigableMap<Long, Path> listSuccessorFiles() throws IOException {
+        return listFiles(SUCCESSOR_SUFFIX);
     }
 
     private NavigableMap<Long, Path> listFiles(String suffix) throws IOException {
@@ -89,11 +110,15 @@ public record HistoryDirectory(Path path) {
         }
     }
 
-    /** Deletes the files that no restore to {@code cutoffMillis} or later needs. The latest backup and log always stay. */
+    /**
+     * Deletes the files that no restore to {@code cutoffMillis} or later needs. The last state of each group stays, because it may be
+     * the only copy of a deleted or lost namespace.
+     */
     void deleteExpiredFiles(long cutoffMillis) throws IOException {
-        NavigableMap<Long, Path> logFiles = listLogFiles();
+        LogHeader previous = null;
+        long groupStartRevision = 0;
         long cutoffRevision = 0;
-        for (Path file : logFiles.values()) {
+        for (Path file : listLogFiles().values()) {
             LogHeader header;
             try {
                 header = LogHeader.readHeader(file);
@@ -104,16 +129,27 @@ public record HistoryDirectory(Path path) {
             if (header.first().endMillis() > cutoffMillis) {
                 break;
             }
-            cutoffRevision = header.first().revision();
-        }
-        Long baseRevision = listBases().floorKey(cutoffRevision);
-        Long logRevision = baseRevision == null ? null : logFiles.floorKey(baseRevision);
-        if (baseRevision != null && logRevision != null) {
-            for (Path file : listBases().headMap(baseRevision).values()) {
-                Files.delete(file);
+            if (previous != null && (previous.deletedMillis() != 0 || !previous.mayBelongTo(header.groupId()))) {
+                deleteFilesBetween(groupStartRevision, cutoffRevision);
+                groupStartRevision = header.first().revision();
             }
-            for (Path file : logFiles.headMap(logRevision).values()) {
-                Files.delete(file);
+            cutoffRevision = header.first().revision();
+            previous = header;
+        }
+        deleteFilesBetween(groupStartRevision, cutoffRevision);
+    }
+
+    /** Deletes the files from {@code startRevision} on that the log of {@code logRevision} and the later ones do not need. */
+    private void deleteFilesBetween(long startRevision, long logRevision) throws IOException {
+        NavigableMap<Long, Path> bases = listBases();
+        NavigableMap<Long, Path> logFiles = listLogFiles();
+        Long baseRevision = bases.floorKey(logRevision);
+        Long endRevision = baseRevision == null ? null : logFiles.floorKey(baseRevision);
+        if (endRevision != null && endRevision > startRevision) {
+            for (NavigableMap<Long, Path> files : List.of(listSuccessorFiles(), bases, logFiles)) {
+                for (Path file : files.subMap(startRevision, endRevision).values()) {
+                    Files.delete(file);
+                }
             }
         }
     }

@@ -138,7 +138,7 @@ public final class HistoryReader {
                 logFiles.subMap(base.getKey(), true, point.logRevision(), true).values()) {
             ChangeLog log = ChangeLog.readLog(logFile);
             if (log.getStartRevision() != completeRevision
-                    || (header != null && header.groupId() != log.header().groupId())) {
+                    || (header != null && !header.mayBelongTo(log.header().groupId()))) {
                 throw createRefusal("has a gap between revision " + completeRevision + " and " + logFile.getFileName()
                         + ", and no full backup "
                         + directory.getBasePath(log.getStartRevision()).getFileName());

@@ -34,6 +34,11 @@ record LogHeader(
             ByteBuffer.wrap("VSCHANGE".getBytes(StandardCharsets.US_ASCII)).getLong();
     private static final int VERSION = 1;
 
+    /** A node of release 0.3.0 reports the group id 0. The watch of a replaced group fails, so such an id needs no comparison. */
+    boolean mayBelongTo(long otherGroupId) {
+        return groupId == otherGroupId || groupId == 0 || otherGroupId == 0;
+    }
+
     LogHeader withCommit(Mark mark, long fileBytes, long ttlMillis) {
         return new LogHeader(groupId, absence, first, mark, fileBytes, ttlMillis, 0, false);
     }

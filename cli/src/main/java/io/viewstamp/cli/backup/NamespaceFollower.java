@@ -2,22 +2,24 @@ package io.viewstamp.cli.backup;
 
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
-import io.viewstamp.client.Admin;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.NamespaceNotFoundException;
+import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.UnavailableException;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.protocol.Event;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
-import io.viewstamp.protocol.NamespaceSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,62 +33,77 @@ final class NamespaceFollower {
 
     private final FollowerContext context;
     private final Namespace namespace;
-    private final Admin admin;
     private final HistoryDirectory directory;
     private final BaseWriter bases;
+    private final SettingsTracker settings;
 
     /** Null if the directory has no log that can be continued. */
     private @Nullable ChangeLogWriter log;
 
     private long absentMillis;
+    private long lastGroupId;
     private boolean needsNewSequence;
     private boolean isFailing;
-    private NamespaceSettings settings = NamespaceSettings.getDefaultInstance();
-    private List<?> settingsFingerprint = List.of();
 
     /** @param absentMillis when the namespace was last seen not to exist, or 0 */
     NamespaceFollower(FollowerContext context, String name, long absentMillis) {
         this.context = context;
         this.namespace = context.client().getNamespace(name);
-        this.admin = context.client().getAdmin();
         this.directory = HistoryDirectory.forNamespace(context.directory(), name);
         this.bases = new BaseWriter(context, name, directory);
+        this.settings = new SettingsTracker(context, name);
         this.absentMillis = absentMillis;
     }
 
     /** Follows the namespace for ever, or until it does not exist if {@code returnsIfAbsent}. Any failure that a retry cannot cure is thrown. */
     void followNamespace(boolean returnsIfAbsent) throws IOException, InterruptedException {
         BackupFiles.createPrivateDirectory(directory.path());
-        directory.deletePartialFiles();
         int notFoundCount = 0;
         while (true) {
+            bases.deleteExpiredFilesIfDue();
             openLastLog();
             long startMillis = context.clock().millis();
+            boolean isAbsent = false;
             try {
                 NamespaceInfo info = namespace.getInfo();
                 notFoundCount = 0;
+                isAbsent = info.getLifecycle() == NamespaceInfo.Lifecycle.SEALED;
                 if (info.getLifecycle() == NamespaceInfo.Lifecycle.ACTIVE) {
                     followGroup(info.getGroupId());
                 }
             } catch (NamespaceNotFoundException _) {
                 // The first failure may be the replacement of the name's group. The next attempt looks the name up.
-                if (++notFoundCount > 1) {
-                    recordAbsence(startMillis);
-                    if (returnsIfAbsent) {
-                        directory.deleteIfEmpty();
-                        return;
-                    }
-                }
+                isAbsent = ++notFoundCount > 1;
             } catch (CompactedException _) {
                 needsNewSequence = true;
-            } catch (UnavailableException e) {
+            } catch (ViewstampException e) {
+                if (!isTemporary(e)) {
+                    throw e;
+                }
                 if (!isFailing) {
                     isFailing = true;
                     report("is not being backed up: " + e.getMessage());
                 }
             }
+            if (isAbsent) {
+                recordAbsence(startMillis);
+                if (returnsIfAbsent) {
+                    // From now on, the time of the last list says how long the name has been absent.
+                    Files.deleteIfExists(directory.getAbsenceFile().path());
+                    directory.deleteIfEmpty();
+                    return;
+                }
+                directory.getAbsenceFile().writeMillis(startMillis);
+            }
             Thread.sleep(RETRY_DELAY);
         }
+    }
+
+    /** A full node refuses watches and large reads until it has room, and an outdated one some requests until its upgrade. */
+    private static boolean isTemporary(ViewstampException failure) {
+        return failure instanceof UnavailableException
+                || failure instanceof QuotaExceededException
+                || failure.getCode() == FailureCode.UNSUPPORTED;
     }
 
     /** Drops uncommitted records. The log is verified once, so that no change is appended to a damaged one. */
@@ -118,30 +135,63 @@ final class NamespaceFollower {
 
     /** Returns if the name has another group. */
     private void followGroup(long groupId) throws IOException, InterruptedException {
-        settingsFingerprint = List.of();
-        if (log == null || needsNewSequence || log.getHeader().groupId() != groupId) {
-            context.basePermits().acquire();
-            try {
-                startSequence();
-            } finally {
-                context.basePermits().release();
+        settings.invalidate();
+        if (log != null && !needsNewSequence && log.getHeader().mayBelongTo(groupId)) {
+            long revision = log.getHeader().last().revision();
+            try (EventQueue queue = new EventQueue(revision);
+                    Watch watch = namespace.watch(KeyRange.all(), revision + 1, queue)) {
+                followLog(queue, watch);
             }
-        }
-        long revision = getLog().getHeader().last().revision();
-        try (EventQueue queue = new EventQueue(revision);
-                Watch watch = namespace.watch(KeyRange.all(), revision + 1, queue)) {
-            report("is followed from revision " + revision);
-            isFailing = false;
-            absentMillis = 0;
-            while (commitChanges(queue, watch)) {
-                rotateLogIfDue();
-                queue.waitForBatch(BUSY_INTERVAL);
-                queue.waitForEvent(IDLE_INTERVAL.minus(BUSY_INTERVAL));
-            }
+        } else {
+            followNewSequence();
         }
     }
 
-    private void startSequence() throws IOException {
+    /**
+     * Logs the changes while the full backup is being written, because the namespace may not keep them for that long. Restores see
+     * the new log only once that backup is complete.
+     */
+    private void followNewSequence() throws IOException, InterruptedException {
+        context.basePermits().acquire();
+        ChangeLogWriter pending;
+        try {
+            pending = createPendingLog();
+        } catch (IOException | RuntimeException e) {
+            context.basePermits().release();
+            throw e;
+        }
+        long revision = pending.getHeader().first().revision();
+        Future<?> base = bases.startBase(revision);
+        try (EventQueue queue = new EventQueue(revision);
+                Watch watch = namespace.watch(KeyRange.all(), revision + 1, queue)) {
+            while (!BaseWriter.isComplete(base)) {
+                queue.waitForBatch(BUSY_INTERVAL);
+                if (!commitChanges(pending, queue, watch)) {
+                    return;
+                }
+                bases.deleteExpiredFilesIfDue();
+            }
+            publishPendingLog(pending);
+            followLog(queue, watch);
+        } finally {
+            base.cancel(true);
+            Files.deleteIfExists(directory.getPendingLogPath());
+        }
+    }
+
+    private void followLog(EventQueue queue, Watch watch) throws IOException, InterruptedException {
+        report("is followed from revision " + getLog().getHeader().last().revision());
+        absentMillis = 0;
+        Files.deleteIfExists(directory.getAbsenceFile().path());
+        while (commitChanges(getLog(), queue, watch)) {
+            isFailing = false;
+            rotateLogIfDue();
+            queue.waitForBatch(BUSY_INTERVAL);
+            queue.waitForEvent(IDLE_INTERVAL.minus(BUSY_INTERVAL));
+        }
+    }
+
+    private ChangeLogWriter createPendingLog() throws IOException {
         long startMillis = context.clock().millis();
         NamespaceInfo info = namespace.getInfo();
         Mark mark = new Mark(startMillis, context.clock().millis(), info.getRevision());
@@ -152,38 +202,56 @@ final class NamespaceFollower {
                     "namespace " + namespace.getName() + " has revision " + info.getRevision() + ", and "
                             + directory.path() + " has the later revision " + lastRevision + "; use a new directory");
         }
-        readChangedSettings(info);
-        bases.writeBase(mark.revision());
-        if (lastRevision > 0 && mark.revision() > lastRevision) {
-            report("has a gap in its backup between the revisions " + lastRevision + " and " + mark.revision());
+        settings.refreshSettings(info);
+        return ChangeLogWriter.createLog(
+                directory.getPendingLogPath(),
+                info.getGroupId(),
+                findAbsence(),
+                mark,
+                settings.getSettings(),
+                info.getLongestTtlMillis());
+    }
+
+    private void publishPendingLog(ChangeLogWriter pending) throws IOException {
+        long revision = pending.getHeader().first().revision();
+        if (log != null && revision > log.getHeader().last().revision()) {
+            GroupLosses.recordPossibleLoss(directory, log.getHeader(), pending.getHeader());
+            report("has a gap in its backup between the revisions "
+                    + log.getHeader().last().revision() + " and " + revision);
         }
-        startLog(info.getGroupId(), mark, info.getLongestTtlMillis());
+        replaceLog(pending.moveTo(directory.getLogPath(revision)));
         needsNewSequence = false;
     }
 
     /** Each full backup has the first revision of a log, so that all earlier files can expire together. */
     private void rotateLogIfDue() throws IOException {
+        bases.deleteExpiredFilesIfDue();
         LogHeader header = getLog().getHeader();
         if (bases.isBaseDue(header) && context.basePermits().tryAcquire()) {
             if (header.last().revision() > header.first().revision()) {
-                startLog(header.groupId(), header.last(), header.longestTtlMillis());
+                replaceLog(ChangeLogWriter.createLog(
+                        directory.getLogPath(header.last().revision()),
+                        header.groupId() == 0 ? lastGroupId : header.groupId(),
+                        Absence.NONE,
+                        header.last(),
+                        settings.getSettings(),
+                        header.longestTtlMillis()));
             }
-            bases.startBase(header.last().revision());
+            bases.startPeriodicBase(header.last().revision());
         }
-        bases.deleteExpiredFilesIfDue();
     }
 
-    private void startLog(long groupId, Mark first, long ttlMillis) throws IOException {
+    private void replaceLog(ChangeLogWriter next) throws IOException {
         ChangeLogWriter previous = log;
-        log = ChangeLogWriter.createLog(
-                directory.getLogPath(first.revision()), groupId, findAbsence(), first, settings, ttlMillis);
-        absentMillis = 0;
-        if (previous != null && previous.getHeader().first().revision() != first.revision()) {
+        log = next;
+        if (previous != null
+                && previous.getHeader().first().revision()
+                        != next.getHeader().first().revision()) {
             previous.recordSuccessor();
         }
     }
 
-    /** The next log stores both ends of the interval, because the log with the deletion can expire or be lost. */
+    /** The next log stores both ends of the interval, because the log with the deletion can be removed or lost. */
     private Absence findAbsence() throws IOException {
         if (absentMillis == 0) {
             return Absence.NONE;
@@ -195,39 +263,27 @@ final class NamespaceFollower {
     }
 
     /** Returns false if the name has another group. */
-    private boolean commitChanges(EventQueue queue, Watch watch) throws IOException, InterruptedException {
+    private boolean commitChanges(ChangeLogWriter target, EventQueue queue, Watch watch)
+            throws IOException, InterruptedException {
         long startMillis = context.clock().millis();
         NamespaceInfo info = namespace.getInfo();
         Mark mark = new Mark(startMillis, context.clock().millis(), info.getRevision());
-        if (info.getGroupId() != getLog().getHeader().groupId()) {
+        if (!target.getHeader().mayBelongTo(info.getGroupId())) {
             return false;
         }
-        boolean hasNewSettings = readChangedSettings(info);
+        boolean hasNewSettings = settings.refreshSettings(info);
         // Grants and sessions take revisions without an event, which only a progress report shows.
         for (Duration timeout = Duration.ZERO; !queue.isDrainedTo(mark.revision()); ) {
             Event event = queue.pollEvent(mark.revision(), timeout);
             if (event != null) {
-                getLog().appendEvent(event);
+                target.appendEvent(event);
             } else if (!queue.isDrainedTo(mark.revision())) {
                 watch.requestProgress();
                 timeout = BUSY_INTERVAL;
             }
         }
-        getLog().commit(mark, hasNewSettings ? settings : null, info.getLongestTtlMillis());
-        return true;
-    }
-
-    private boolean readChangedSettings(NamespaceInfo info) {
-        List<?> fingerprint = List.of(
-                info.getSettingsVersion(),
-                info.getQuotaBytes(),
-                info.getShardSetsList(),
-                info.getShardTotals().getShardCount());
-        if (fingerprint.equals(settingsFingerprint)) {
-            return false;
-        }
-        settings = admin.getSettings(namespace.getName());
-        settingsFingerprint = fingerprint;
+        target.commit(mark, hasNewSettings ? settings.getSettings() : null, info.getLongestTtlMillis());
+        lastGroupId = info.getGroupId();
         return true;
     }
 

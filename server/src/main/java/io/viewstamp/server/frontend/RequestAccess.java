@@ -7,6 +7,7 @@ import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceLists;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -135,8 +136,7 @@ final class RequestAccess {
                     .filter(route -> principal.hasRight(route.getNamespace(), Right.READ))
                     .toList();
             if (routes.size() < admin.getNamespaces().getNamespacesCount()) {
-                admin.getNamespacesBuilder()
-                        .setIncompleteReason("client " + principal.name() + " has no read right on some namespaces");
+                admin.getNamespacesBuilder().setIncompleteReason(NamespaceLists.describeFiltering(principal.name()));
             }
             admin.getNamespacesBuilder().clearNamespaces().addAllNamespaces(routes);
         } else if (admin.hasStatus()) {

@@ -6,12 +6,14 @@ import static io.viewstamp.statemachine.Requests.executeAll;
 import static io.viewstamp.statemachine.Requests.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.Requests;
@@ -100,6 +102,32 @@ class ListedRevisionsTest {
         RangeRequest.Builder range = Requests.selectRange("k", "l").setRevision(revision);
         assertThat(group.call(createRead(range)).hasRange()).isTrue();
         return range;
+    }
+
+    /** The watch keeps the history at its limit, and pins a further revision every second. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 20})
+    void listsBesideAWatchOutlastOverwritesOfFewKeys(int hotKeyCount) {
+        group.openStream(Requests.watch("hot", "hou", 0));
+        int[] writeCount = {0};
+        Runnable overwrite = () -> {
+            group.send(Requests.write(put("hot" + writeCount[0]++ % hotKeyCount, "x".repeat(600))));
+            group.runUntilIdle();
+        };
+        for (int round = 0; round < 12; round++) {
+            RangeRequest.Builder range = Requests.selectRange("k", "l").setLimit(1);
+            RangeResponse page = group.call(createRead(range)).getRange();
+            range.setRevision(page.getRevision());
+            while (page.getMore()) {
+                group.runTicks(300, overwrite);
+                range.setKey(page.getKeyValues(0).getKey().concat(ByteString.copyFrom(new byte[1])));
+                Response response = group.call(createRead(range));
+                assertThat(response.getFailure().getMessage())
+                        .as("round=%d", round)
+                        .isEmpty();
+                page = response.getRange();
+            }
+        }
     }
 
     @Test

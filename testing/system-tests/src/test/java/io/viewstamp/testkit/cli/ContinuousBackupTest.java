@@ -155,16 +155,18 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void expiredNamespaceDoesNotCountAsAbsent() {
+    void removedFilesOfADeletedNamespaceDoNotCountAsItsAbsence() throws IOException {
         cli.run("namespace create orders").getText();
-        startFollower("--all", "--retention", "1s");
+        startFollower("--all");
         Instant time = waitForState("orders", _ -> true).time();
         cli.run("namespace delete --yes orders").getText();
         RestorePoint last = waitForState("orders", RestorePoint::isDeleted);
         cli.run("namespace create orders").getText();
+        waitForRevision(getNamespace("orders"));
+        cli.close();
         Path history = directory.resolve("orders.history");
-        Path log = history.resolve("%019d.changes".formatted(last.logRevision()));
-        Polling.waitUntil("the expiry of " + log, CommandRunner.TIMEOUT, () -> !Files.exists(log));
+        Files.delete(history.resolve("%019d.backup".formatted(last.logRevision())));
+        Files.delete(history.resolve("%019d.changes".formatted(last.logRevision())));
 
         cli.run("restore -n copy --at-time " + time + " " + history).assertFailure(2, "begins at");
     }
@@ -243,11 +245,14 @@ class ContinuousBackupTest {
     }
 
     private RestorePoint waitForState(String namespace, Predicate<RestorePoint> condition) {
+        return waitForState(directory.resolve(namespace + ".history"), condition);
+    }
+
+    static RestorePoint waitForState(Path history, Predicate<RestorePoint> condition) {
         RestorePoint[] point = new RestorePoint[1];
-        Polling.waitUntil("the backup of " + namespace, CommandRunner.TIMEOUT, () -> {
+        Polling.waitUntil("a state in " + history, CommandRunner.TIMEOUT, () -> {
             try {
-                point[0] = new HistoryReader(new HistoryDirectory(directory.resolve(namespace + ".history")))
-                        .findLatestState();
+                point[0] = new HistoryReader(new HistoryDirectory(history)).findLatestState();
                 return condition.test(point[0]);
             } catch (IOException | CommandException _) {
                 return false;
