@@ -1,7 +1,10 @@
 """`run_worker`, in both forms."""
 
 import asyncio
+import signal
 import socket
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,6 +12,7 @@ from support import TIMEOUT_SECONDS, wait_until, wait_until_async
 
 import viewstamp
 from viewstamp import aio
+from viewstamp.blocking import _callbacks
 
 
 def test_worker_rejoins_and_hands_over_at_the_close(endpoints, namespace, name):
@@ -69,3 +73,32 @@ def test_failure_of_the_first_join_ends_the_worker():
             pytest.raises(viewstamp.UnavailableError),
         ):
             client.get_namespace("default").run_worker("s", 1, "a", lambda _: None)
+
+
+def test_each_serve_gets_a_thread_while_the_event_loop_is_late(namespace, name, monkeypatch):
+    monkeypatch.setattr(_callbacks, "_NORMAL_DELAY_SECONDS", 1e-12)
+    started_shards = set()
+
+    def serve(shard):
+        started_shards.add(shard.index)
+        shard.wait_until_lost()
+
+    threading.Thread(target=namespace.run_worker, args=[name, 20, "a", serve], daemon=True).start()
+    wait_until(lambda: len(started_shards) == 20)
+
+
+def test_interruption_is_raised_after_the_handoff(namespace, name):
+    def serve(shard):
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        shard.wait_until_lost()
+        time.sleep(0.2)
+        shard.namespace.put(name, "checkpoint")
+
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            namespace.run_worker(name, 1, "a", serve, ttl=60)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert namespace.get(name) is not None
+    assert namespace.get_leader(f"{name}/0") is None

@@ -21,8 +21,11 @@ class CallbackExecutor(Protocol):
     async def execute_callback(self, callback: Callback) -> None:
         """Calls `callback`, possibly later and on another thread, and waits for its end."""
 
+    async def execute_serve(self, callback: Callback) -> None:
+        """As `execute_callback`, for a callback that lasts as long as its grant."""
+
     async def execute_release(self, callback: Callback) -> None:
-        """As `execute_callback`, but never waits behind the callbacks of that method."""
+        """As `execute_callback`, but never waits behind the callbacks of other methods."""
 
     def expedite_releases(self) -> None:
         """Stops throttling the present releases, because their shards can have other owners."""
@@ -49,6 +52,8 @@ class LoopExecutor:
                 self._pause_callbacks(self._remaining_pause_count or _PAUSE_ITERATION_COUNT)
                 await self._resumed.wait()
         await call_and_await(callback)
+
+    execute_serve = execute_callback
 
     async def execute_release(self, callback: Callback) -> None:
         self._pause_callbacks()

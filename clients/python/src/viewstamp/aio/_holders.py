@@ -120,11 +120,12 @@ class ShardHolder:
         await self._wait_for_callbacks(predecessors, options.release_timeout)
         if not self._has_failed:
             name = f"on_acquired of {self.ownership.fencing_token}"
-            execution = self._executor.execute_callback(self._call_on_acquired)
-            is_success = await self._lease.run_callback(name, execution)
+            is_serve = isinstance(self.worker.listener, GrantListener)
+            execute = self._executor.execute_serve if is_serve else self._executor.execute_callback
+            is_success = await self._lease.run_callback(name, execute(self._call_on_acquired))
             self._callback_start_time = None
             is_owner = self.ownership.is_leader()
-            if is_success and is_owner and isinstance(self.worker.listener, GrantListener):
+            if is_success and is_owner and is_serve:
                 logger.error(
                     "serve has returned before the loss of %s", self.ownership.fencing_token
                 )

@@ -63,6 +63,7 @@ class WorkerRunner(GrantListener):
     ) -> None:
         self._namespace = namespace
         self._serve = serve
+        self._task: asyncio.Task[object] | None = None
         # A worker prepares only if its listener overrides `on_prepare`.
         for name, function in (("on_prepare", prepare), ("on_discard", discard)):
             if function is not None:
@@ -74,6 +75,7 @@ class WorkerRunner(GrantListener):
     async def run_worker(
         self, shard_set: str, shard_count: int, worker_name: str, ttl: float, options: ShardOptions
     ) -> None:
+        self._task = asyncio.current_task()
         has_joined = False
         while not self._is_client_closing():
             try:
@@ -92,6 +94,11 @@ class WorkerRunner(GrantListener):
                     raise
                 logger.warning("cannot rejoin shard set %r: %s", shard_set, error)
                 await asyncio.sleep(_REJOIN_DELAY_SECONDS)
+
+    async def wait_until_stopped(self) -> None:
+        """Waits for the end of the task that has called `run_worker`, if one has."""
+        if self._task is not None:
+            await asyncio.wait([self._task])
 
     def _is_client_closing(self) -> bool:
         return self._namespace._registry.is_client_closing

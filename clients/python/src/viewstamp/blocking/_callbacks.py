@@ -19,14 +19,21 @@ _NORMAL_DELAY_SECONDS = 0.002
 
 
 class ThreadExecutor:
-    """Gives the releases threads of their own, which no other callback can occupy."""
+    """Has separate threads for the releases, and for the calls of `serve`."""
 
     def __init__(self) -> None:
         self.callbacks = CallbackPool()
         self.releases = CallbackPool()
+        self._serves: CallbackPool | None = None
 
     async def execute_callback(self, callback: Callback) -> None:
         await self.callbacks.execute_callback(callback)
+
+    async def execute_serve(self, callback: Callback) -> None:
+        """No running call returns its thread, so a throttled pool would leave shards unserved."""
+        self._serves = self._serves or CallbackPool()
+        self._serves.expedite_growth()
+        await self._serves.execute_callback(callback)
 
     async def execute_release(self, callback: Callback) -> None:
         await self.releases.execute_callback(callback)
@@ -37,6 +44,8 @@ class ThreadExecutor:
     def close(self) -> None:
         self.callbacks.close()
         self.releases.close()
+        if self._serves is not None:
+            self._serves.close()
 
 
 class CallbackPool:

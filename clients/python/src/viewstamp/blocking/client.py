@@ -91,7 +91,10 @@ class Namespace:
         ttl: float = 10,
         options: ShardOptions = DEFAULT_SHARD_OPTIONS,
     ) -> None:
-        """Each call of `serve` has a thread. An interruption of this wait hands the shards over."""
+        """Each call of `serve` has a thread.
+
+        An interruption is raised after the handoff of the shards. A second one ends that wait.
+        """
         for function in (serve, prepare, discard):
             if inspect.iscoroutinefunction(function):
                 raise InvalidArgumentError(f"{function!r} is a coroutine; use viewstamp.aio")
@@ -100,9 +103,12 @@ class Namespace:
             serve(OwnedShard(self._runner, shard, self))
 
         worker = WorkerRunner(self._delegate, serve_shard, prepare, discard)
-        self._runner.run_unless_stopped(
-            lambda: worker.run_worker(shard_set, shard_count, worker_name, ttl, options)
-        )
+        try:
+            self._runner.run_unless_stopped(
+                lambda: worker.run_worker(shard_set, shard_count, worker_name, ttl, options)
+            )
+        finally:
+            self._runner.run_unless_stopped(worker.wait_until_stopped)
 
     def revoke_session(self, session_id: int) -> int:
         return self._runner.run(lambda: self._delegate.revoke_session(session_id))
