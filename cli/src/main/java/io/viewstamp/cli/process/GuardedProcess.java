@@ -1,5 +1,6 @@
 package io.viewstamp.cli.process;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -161,6 +162,15 @@ public final class GuardedProcess {
 
     public OutputStream getInputPipe() {
         return process.getOutputStream();
+    }
+
+    /** Returns the number of bytes in the input pipe that the command has not read; empty once the reaper has ended. */
+    public OptionalInt countUnreadInputBytes() {
+        try (InputStream pipe = new FileInputStream("/proc/" + process.pid() + "/fd/0")) {
+            return OptionalInt.of(pipe.available());
+        } catch (IOException e) {
+            return OptionalInt.empty();
+        }
     }
 
     public InputStream getOutputPipe() {

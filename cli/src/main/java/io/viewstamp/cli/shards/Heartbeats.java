@@ -22,7 +22,8 @@ final class Heartbeats {
     private final Runnable sender;
     private long lastPollNanos;
     private long silentNanos;
-    private int pendingCount;
+    private long sentCount;
+    private long answeredCount;
     private int unansweredEventCount;
 
     Heartbeats(Duration timeout, Runnable sender, long nowNanos) {
@@ -35,10 +36,18 @@ final class Heartbeats {
     boolean poll(long nowNanos) {
         silentNanos += Math.min(nowNanos - lastPollNanos, MAX_COUNTED_GAP_NANOS);
         lastPollNanos = nowNanos;
-        if (pendingCount == 0 && silentNanos >= timeoutNanos / HEARTBEATS_PER_TIMEOUT) {
+        if (answeredCount == sentCount && silentNanos >= timeoutNanos / HEARTBEATS_PER_TIMEOUT) {
             sendHeartbeat();
         }
         return silentNanos < timeoutNanos;
+    }
+
+    long getSentCount() {
+        return sentCount;
+    }
+
+    long getAnsweredCount() {
+        return answeredCount;
     }
 
     /** Call this after sending an event that COMMAND does not answer. */
@@ -50,7 +59,7 @@ final class Heartbeats {
 
     /** Also for a heartbeat that COMMAND sends by itself. */
     void onHeartbeat() {
-        pendingCount = Math.max(0, pendingCount - 1);
+        answeredCount = Math.min(answeredCount + 1, sentCount);
         onAnswer();
     }
 
@@ -60,7 +69,7 @@ final class Heartbeats {
     }
 
     private void sendHeartbeat() {
-        if (pendingCount++ == 0) {
+        if (sentCount++ == answeredCount) {
             silentNanos = 0;
         }
         unansweredEventCount = 0;

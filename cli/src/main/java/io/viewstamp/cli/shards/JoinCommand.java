@@ -47,8 +47,8 @@ import picocli.CommandLine.Parameters;
             "  {\"event\": \"released\", \"shard\": 3}",
             "With --wait-ready it prints {\"event\": \"ready\"} once it can take shards. With --heartbeat-timeout it answers"
                     + " each {\"event\": \"heartbeat\"} with the same.",
-            "With --prepare it also gets {\"event\": \"prepare\", \"shard\": 3}, loads the shard, and answers \"prepared\" or"
-                    + " \"prepare_failed\" with the shard. \"acquired\" or \"discard\" follows, possibly before the answer.",
+            "With --prepare it also gets {\"event\": \"prepare\", \"shard\": 3, \"preparation\": 8}, loads the shard, and answers"
+                    + " \"prepared\" or \"prepare_failed\" with both numbers. \"acquired\" or \"discard\" follows, possibly before the answer.",
             "SIGTERM and SIGINT hand the shards over and then close COMMAND's input. So does a successor with the same"
                     + " --instance-id; the exit code is then 0. COMMAND is killed before a shard that it has not"
                     + " released can move; the exit code is then 3."
@@ -246,12 +246,12 @@ final class JoinCommand extends ClientCommand {
         return new ShardListener() {
             @Override
             public CompletionStage<?> onPrepareAsync(int shard) {
-                return started.join().prepareShard(session, shard);
+                return started.join().prepareShard(shard);
             }
 
             @Override
             public void onDiscard(int shard) {
-                started.join().discardShard(session, shard);
+                started.join().discardShard(shard);
             }
 
             @Override

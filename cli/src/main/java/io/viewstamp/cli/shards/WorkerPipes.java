@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,9 @@ final class WorkerPipes {
 
     /** Ignores a closed pipe: such a worker has exited, or is ended at the release timeout. */
     private final PrintStream input;
+
+    private final AtomicLong sentBytes = new AtomicLong();
+    private final AtomicLong writtenBytes = new AtomicLong();
 
     private final Executor copier = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("viewstamp-output-copier").daemon().factory());
@@ -65,9 +69,22 @@ final class WorkerPipes {
                 + "\"}");
     }
 
-    /** Sends an event that has no field but {@code shard}. */
-    void sendEvent(String name, int shard) {
-        sendLine("{\"event\": \"" + name + "\", \"shard\": " + shard + "}");
+    void sendPrepare(int shard, long id) {
+        sendLine("{\"event\": \"prepare\", \"shard\": " + shard + ", \"preparation\": " + id + "}");
+    }
+
+    void sendDiscard(int shard) {
+        sendLine("{\"event\": \"discard\", \"shard\": " + shard + "}");
+    }
+
+    /** Returns the length of all events so far, including those that wait for room in the pipe. */
+    long getSentBytes() {
+        return sentBytes.get();
+    }
+
+    /** Returns the length of the events that the pipe has accepted. */
+    long getWrittenBytes() {
+        return writtenBytes.get();
     }
 
     void sendHeartbeat() {
@@ -94,7 +111,12 @@ final class WorkerPipes {
     }
 
     private void sendLine(String line) {
-        writer.execute(() -> input.print(line + "\n"));
+        byte[] bytes = (line + "\n").getBytes(StandardCharsets.UTF_8);
+        sentBytes.addAndGet(bytes.length);
+        writer.execute(() -> {
+            input.writeBytes(bytes);
+            writtenBytes.addAndGet(bytes.length);
+        });
     }
 
     private void readOutput(InputStream workerOutput, PrintStream otherOutput, Predicate<JsonNode> eventHandler) {

@@ -10,13 +10,13 @@ import io.viewstamp.client.Session;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +34,8 @@ final class WorkerProcess {
     /** The fraction of the TTL that COMMAND then has to answer. */
     private static final double RESPONSE_MARGIN = 0.15;
 
-    /** The callbacks of two sessions are not ordered, so a preparation names its own. */
-    private record Preparation(Session session, CompletableFuture<Void> answered) {}
+    /** The preceding bytes and heartbeats are those that were sent before the "release" event. */
+    private record Release(CompletableFuture<Boolean> answered, long precedingBytes, long precedingHeartbeatCount) {}
 
     private final long noDeadlineNanos =
             System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
@@ -47,15 +47,16 @@ final class WorkerProcess {
     private final WorkerPipes pipes;
     private final Set<Integer> heldShards = new HashSet<>();
 
-    /** The unanswered releases by shard, oldest first. Each future completes with the answer. */
-    private final SequencedMap<Integer, CompletableFuture<Boolean>> releases = new LinkedHashMap<>();
+    /** The unanswered releases by shard, oldest first. */
+    private final SequencedMap<Integer, Release> releases = new LinkedHashMap<>();
 
-    /** That of the oldest release. COMMAND may handle one event at a time, so a timeout starts once all earlier releases are answered. */
+    /** That of the oldest release. COMMAND may handle one event at a time, so all progress through earlier events restarts it. */
     private long releaseDeadlineNanos;
 
-    /** By shard, from the "prepare" event until "acquired" or "discard". */
-    private final Map<Integer, Preparation> preparations = new HashMap<>();
+    /** The most input that COMMAND has been seen to have read. */
+    private long readBytes;
 
+    private final PreparationEvents preparations;
     private int unansweredPrepareCount;
 
     /** The unanswered "prepare" events that precede a release, and whose answers therefore restart its timeout. */
@@ -83,6 +84,7 @@ final class WorkerProcess {
         this.loads = loads;
         this.releaseTimeout = options.releaseTimeout;
         this.responseMarginNanos = (long) (RESPONSE_MARGIN * (double) options.ttl.toNanos());
+        this.preparations = new PreparationEvents(options.toShardOptions().getPreparationTimeout(), this::sendPrepare);
         this.process = GuardedProcess.startWithPipes(command, environment, treeToken, noDeadlineNanos);
         this.pipes = new WorkerPipes(process.getInputPipe(), process.getOutputPipe(), output, this::handleEvent);
         if (!options.waitReady) {
@@ -96,28 +98,21 @@ final class WorkerProcess {
     }
 
     /** The result completes with the answer of COMMAND. */
-    synchronized CompletionStage<Void> prepareShard(Session preparingSession, int shard) {
-        Preparation preparation = new Preparation(preparingSession, new CompletableFuture<>());
-        if (preparations.put(shard, preparation) != null) {
-            sendDiscard(shard);
-        }
+    synchronized CompletionStage<Void> prepareShard(int shard) {
+        return preparations.startPreparation(shard);
+    }
+
+    private void sendPrepare(int shard, long id) {
         unansweredPrepareCount++;
-        pipes.sendEvent("prepare", shard);
-        return preparation.answered();
+        pipes.sendPrepare(shard, id);
     }
 
-    synchronized void discardShard(Session preparingSession, int shard) {
-        Preparation preparation = preparations.get(shard);
-        if (preparation != null && preparation.session().equals(preparingSession)) {
-            preparations.remove(shard);
-            sendDiscard(shard);
-        }
-    }
-
-    private void sendDiscard(int shard) {
-        pipes.sendEvent("discard", shard);
-        if (heartbeats != null) {
-            heartbeats.onEventSent();
+    synchronized void discardShard(int shard) {
+        if (preparations.endPreparation(shard, System.nanoTime())) {
+            pipes.sendDiscard(shard);
+            if (heartbeats != null) {
+                heartbeats.onEventSent();
+            }
         }
     }
 
@@ -129,7 +124,7 @@ final class WorkerProcess {
             throw new IllegalStateException("the session's deadline passed before shard=" + shard + " was started");
         }
         session = grantSession;
-        preparations.remove(shard);
+        preparations.endPreparation(shard, System.nanoTime());
         heldShards.add(shard);
         if (heldShards.size() == 1) {
             updateDeadline();
@@ -149,7 +144,9 @@ final class WorkerProcess {
             if (terminated || !heldShards.contains(shard)) {
                 return;
             }
-            releases.put(shard, answered);
+            releases.put(
+                    shard,
+                    new Release(answered, pipes.getSentBytes(), heartbeats == null ? 0 : heartbeats.getSentCount()));
             precedingPrepareCount = unansweredPrepareCount;
             if (releases.size() == 1) {
                 startReleaseTimeout();
@@ -162,6 +159,8 @@ final class WorkerProcess {
 
     /** Extends the deadline and returns the exit code, if any. Throws if COMMAND has missed the deadline. */
     synchronized OptionalInt pollExitCode() throws InterruptedException {
+        preparations.sendDueEvents(System.nanoTime());
+        checkInputProgress();
         updateDeadline();
         if (watchdogError != null) {
             throw watchdogError;
@@ -211,7 +210,7 @@ final class WorkerProcess {
     synchronized void terminateTree() throws InterruptedException {
         process.terminateTree(System.nanoTime() + Math.min(responseMarginNanos, releaseTimeout.toNanos()));
         terminated = true;
-        releases.values().forEach(answered -> answered.complete(false));
+        releases.values().forEach(release -> release.answered().complete(false));
     }
 
     CompletableFuture<?> whenOutputCopied() {
@@ -227,7 +226,11 @@ final class WorkerProcess {
         } else if (name.equals("load")) {
             loads.handleEvent(event);
         } else if ((name.equals("prepared") || name.equals("prepare_failed")) && shard.isInt() && options.prepare) {
-            onPrepareAnswered(shard.intValue(), name.equals("prepared"));
+            JsonNode id = event.path("preparation");
+            onPrepareAnswered(
+                    shard.intValue(),
+                    id.isNumber() ? OptionalLong.of(id.longValue()) : OptionalLong.empty(),
+                    name.equals("prepared"));
         } else if (name.equals("ready") && options.waitReady) {
             markReady();
         } else if (name.equals("heartbeat") && options.heartbeatTimeout != null) {
@@ -247,27 +250,45 @@ final class WorkerProcess {
     }
 
     private synchronized void onHeartbeat() {
-        if (heartbeats != null) {
-            heartbeats.onHeartbeat();
+        if (heartbeats == null) {
+            return;
+        }
+        if (!releases.isEmpty()
+                && heartbeats.getAnsweredCount() < getOldestRelease().precedingHeartbeatCount()) {
+            restartReleaseTimeout();
+        }
+        heartbeats.onHeartbeat();
+    }
+
+    /** Without heartbeats, only the pipe shows progress through "acquired" and "discard" events, which have no answer. */
+    private void checkInputProgress() {
+        if (releases.isEmpty() || readBytes > getOldestRelease().precedingBytes()) {
+            return;
+        }
+        // In this order, a concurrent write cannot count as read.
+        long writtenBytes = pipes.getWrittenBytes();
+        OptionalInt unreadBytes = process.countUnreadInputBytes();
+        if (unreadBytes.isPresent() && writtenBytes - unreadBytes.getAsInt() > readBytes) {
+            readBytes = writtenBytes - unreadBytes.getAsInt();
+            restartReleaseTimeout();
         }
     }
 
+    private Release getOldestRelease() {
+        return releases.firstEntry().getValue();
+    }
+
     /** The answer to a preparation that has ended only shows that COMMAND makes progress. */
-    private synchronized void onPrepareAnswered(int shard, boolean isPrepared) {
+    private synchronized void onPrepareAnswered(int shard, OptionalLong id, boolean isPrepared) {
         unansweredPrepareCount = Math.max(0, unansweredPrepareCount - 1);
         if (heartbeats != null) {
             heartbeats.onAnswer();
         }
-        if (precedingPrepareCount > 0 && !process.hasDeadlinePassed()) {
+        if (precedingPrepareCount > 0) {
             precedingPrepareCount--;
-            startReleaseTimeout();
+            restartReleaseTimeout();
         }
-        Preparation preparation = preparations.get(shard);
-        if (preparation != null && isPrepared) {
-            preparation.answered().complete(null);
-        } else if (preparation != null) {
-            preparation.answered().completeExceptionally(new IllegalStateException("COMMAND answered prepare_failed"));
-        }
+        preparations.onAnswer(shard, id, isPrepared);
     }
 
     /** Ignores an answer without a request. */
@@ -278,11 +299,17 @@ final class WorkerProcess {
         if (heartbeats != null) {
             heartbeats.onAnswer();
         }
-        if (releases.firstEntry().getKey() == shard && !process.hasDeadlinePassed()) {
-            startReleaseTimeout();
+        if (releases.firstEntry().getKey() == shard) {
+            restartReleaseTimeout();
         }
         heldShards.remove(shard);
-        releases.remove(shard).complete(true);
+        releases.remove(shard).answered().complete(true);
+    }
+
+    private void restartReleaseTimeout() {
+        if (!process.hasDeadlinePassed()) {
+            startReleaseTimeout();
+        }
     }
 
     private void startReleaseTimeout() {

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands "shards" and "session" against node processes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -262,6 +264,38 @@ class ShardsTest {
         Signal.TERM.sendToProcess(worker.pid());
 
         assertThat(worker.waitFor()).isZero();
+    }
+
+    /** With heartbeats, cat empties the pipe at once, so that only their answers show progress. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void progressThroughEarlierAcquisitionsRestartsTheReleaseTimeout(boolean hasHeartbeats) throws Exception {
+        // The acquisitions take at least 8 s in total, and precede the releases in the command's input.
+        String script = HEARTBEAT_WORKER.replace("echo \"acquired", "sleep 0.04; echo \"acquired");
+        String arguments = "acquiring-" + hasHeartbeats + " --shards 200 --worker w --release-timeout 5s";
+        Process worker = hasHeartbeats
+                ? startWorker(arguments + " --heartbeat-timeout 60s", "cat | { " + script + "}")
+                : startWorker(arguments, script);
+        expectLineCount(worker, "acquired", 10);
+
+        Signal.TERM.sendToProcess(worker.pid());
+
+        assertThat(worker.waitFor()).isEqualTo(7);
+    }
+
+    @Test
+    void lateAnswerDoesNotCompleteTheNextPreparation() throws Exception {
+        Process owner = startWorker("late --shards 2 --worker owner", WORKER);
+        expectLines(owner, "acquired 0", "acquired 1");
+        cli.run("shards move late 0 --to owner --pin").getText();
+        // Each "prepare" event is answered only with the id of the one before it.
+        String lateAnswer = "echo '{\"event\": \"prepared\", \"shard\": '$shard', \"preparation\": '$((id - 1))'}'";
+        Process worker = startWorker(
+                "late --shards 2 --worker slow --prepare --prepare-timeout 1s",
+                PREPARING_WORKER.replace("shard _;", "shard _ id _;").formatted(lateAnswer));
+
+        assertThat(List.of(CommandRunner.readLine(worker), CommandRunner.readLine(worker)))
+                .containsExactly("prepare 1", "discard 1");
     }
 
     private static void expectLineCount(Process worker, String prefix, int count) throws Exception {
