@@ -39,3 +39,10 @@ with serial callbacks, for the one callback that is running. It overtakes all qu
 - A listener with parallel callbacks that relied on a single-threaded `callbackExecutor` for mutual exclusion can now see a loss on a second thread.
 - One idle thread per process that has opened a session, and one set entry per grant.
 - A grant waits for the `onPrepare` and `onDiscard` of the worker's earlier session, for at most the rest of that preparation's timeout.
+
+## The check for all clients
+
+The conformance case `shard-lifecycle` runs 12 seeded sequences. No callback sleeps and no timeout of the client is short, so a release that waits for anything waits until the successor has acquired the shard.
+That acquisition normally follows the deadline by a tenth of the TTL, which a loaded machine can exceed. The proxy therefore gives each session 6 s more than its client knows.
+
+Release 0.4.0's Java client fails 6 of the sequences. Its Python client fails the 2 that end with the cancellation of all tasks, as at the exit of `asyncio.run`.

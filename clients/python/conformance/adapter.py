@@ -125,6 +125,7 @@ class Adapter:
         self.listeners: dict[int, RemoteListener] = {}
         self.campaigns: dict[int, asyncio.Task[aio.Leadership]] = {}
         self.tasks: set[asyncio.Task[None]] = set()
+        self.main_task = asyncio.current_task()
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)
@@ -174,6 +175,9 @@ class Adapter:
         self.namespaces[command["id"]] = client.get_namespace(command["namespace"])
 
     async def run_close(self, command: Json) -> None:
+        if command.get("cancel_tasks"):
+            for task in asyncio.all_tasks() - {self.main_task, asyncio.current_task()}:
+                task.cancel()
         campaign = self.campaigns.pop(command["target"], None)
         if campaign is None:
             await self.objects[command["target"]].__aexit__(None, None, None)

@@ -39,12 +39,13 @@ public final class JavaAdapter {
 
     private record Connection(ViewstampClient client, Namespace namespace) {}
 
-    private record Worker(ShardMembership membership, RemoteShardListener listener) {}
-
     /** By the id of the command that created it. */
     private final Map<Long, Object> objects = new ConcurrentHashMap<>();
 
     private final Map<Long, CompletableFuture<Leadership>> campaigns = new ConcurrentHashMap<>();
+
+    /** Callbacks can precede the result of their join. */
+    private final Map<Long, RemoteShardListener> listeners = new ConcurrentHashMap<>();
 
     private JavaAdapter() {}
 
@@ -125,17 +126,19 @@ public final class JavaAdapter {
                         id,
                         getNamespace(command)
                                 .observeLeaderAsync(election, leader -> events.accept(JsonCodec.encodeLeader(leader))));
-            case "join_shard_set" -> register(id, joinShardSet(command, new RemoteShardListener(events)));
+            case "join_shard_set" ->
+                register(
+                        id, joinShardSet(command, listeners.computeIfAbsent(id, _ -> new RemoteShardListener(events))));
             case "get_owned_shards" ->
-                completedFuture(JsonCodec.encodeOwnedShards(
-                        getTarget(command, Worker.class).membership()));
+                completedFuture(JsonCodec.encodeOwnedShards(getTarget(command, ShardMembership.class)));
             case "report_load" ->
-                completedFuture(getTarget(command, Worker.class).membership())
+                completedFuture(getTarget(command, ShardMembership.class))
                         .thenAccept(membership -> membership.reportLoad(
                                 command.path("shard").asInt(),
                                 Double.parseDouble(command.path("load").asText())));
             case "finish_callback" ->
-                completedFuture(getTarget(command, Worker.class).listener())
+                completedFuture(Objects.requireNonNull(
+                                listeners.get(command.path("target").asLong())))
                         .thenAccept(listener -> listener.finishCallback(
                                 command.path("callback").asInt(),
                                 command.path("fail").asBoolean()));
@@ -211,7 +214,7 @@ public final class JavaAdapter {
         return switch (objects.get(target)) {
             case Connection connection -> connection.client().closeAsync();
             case Session session -> session.closeAsync();
-            case Worker worker -> worker.membership().leaveAsync();
+            case ShardMembership membership -> membership.leaveAsync();
             case Subscription subscription -> completedFuture(subscription).thenAccept(Subscription::close);
             case null, default -> throw new IllegalStateException("target=" + target + " is unknown");
         };
@@ -256,7 +259,7 @@ public final class JavaAdapter {
         });
     }
 
-    private CompletableFuture<Worker> joinShardSet(JsonNode command, RemoteShardListener listener) {
+    private CompletableFuture<ShardMembership> joinShardSet(JsonNode command, RemoteShardListener listener) {
         ShardOptions options =
                 ShardOptions.defaults().withPreparation(command.path("prepare").asBoolean());
         if (command.has("preparation_timeout_ms")) {
@@ -294,7 +297,6 @@ public final class JavaAdapter {
                         command.path("shard_count").asInt(),
                         command.path("worker").asText(),
                         options,
-                        listener)
-                .thenApply(membership -> new Worker(membership, listener));
+                        listener);
     }
 }
