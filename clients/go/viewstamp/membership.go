@@ -36,7 +36,7 @@ type ShardMembership struct {
 	predecessorStopped <-chan struct{}
 	// Closed once the cluster has confirmed the leave, or the session has ended.
 	left chan struct{}
-	// Tokens up to this revision belong to earlier memberships of the session. Once left is closed, that includes this one.
+	// Tokens up to this revision belong to earlier memberships of the session.
 	tokenFloor int64
 	hasFailed  atomic.Bool
 
@@ -112,12 +112,19 @@ func (s *Session) startMembership(m *ShardMembership, request *wire.JoinShardSet
 	go func() {
 		if predecessor != nil {
 			<-predecessor.left
-			m.tokenFloor = predecessor.tokenFloor
 		}
-		m.run(request)
 		s.mutex.Lock()
-		delete(s.updateReceivers, m)
+		m.tokenFloor = s.lastLeaveRevision
 		s.mutex.Unlock()
+		leaveRevision := m.run(request)
+		s.mutex.Lock()
+		s.lastLeaveRevision = max(s.lastLeaveRevision, leaveRevision)
+		delete(s.updateReceivers, m)
+		if s.memberships[m.shardSet] == m {
+			delete(s.memberships, m.shardSet)
+		}
+		s.mutex.Unlock()
+		close(m.left)
 		if m.IsReplaced() && m.listener.OnReplaced != nil {
 			m.listener.OnReplaced()
 		}
@@ -207,8 +214,8 @@ func (m *ShardMembership) takeUpdates() []*wire.GrantsUpdate {
 	return updates
 }
 
-func (m *ShardMembership) run(request *wire.JoinShardSetRequest) {
-	defer close(m.left)
+// run returns the revision of the leave, or 0.
+func (m *ShardMembership) run(request *wire.JoinShardSetRequest) int64 {
 	info, err := m.executeJoin(request)
 	if info == nil {
 		if hasCode(err, wire.FailureCode_INSTANCE_REPLACED) {
@@ -218,7 +225,7 @@ func (m *ShardMembership) run(request *wire.JoinShardSetRequest) {
 			m.startLeave(Resigned, 0)
 		}
 		close(m.joined)
-		return
+		return 0
 	}
 	close(m.joined)
 	newGrantReceiver(m, info.MemberId).receiveUntilStopped()
@@ -227,7 +234,7 @@ func (m *ShardMembership) run(request *wire.JoinShardSetRequest) {
 		m.leaveStart.waitForRelease()
 	}
 	command := &wire.Command{Body: &wire.Command_LeaveShardSet{LeaveShardSet: m.createLeaveRequest()}}
-	m.tokenFloor = m.lease.startCommand(command).waitForRelease()
+	return m.lease.startCommand(command).waitForRelease()
 }
 
 func (m *ShardMembership) executeJoin(request *wire.JoinShardSetRequest) (*wire.ShardMembershipInfo, error) {

@@ -140,3 +140,13 @@ func TestSetStaysListedOnlyAfterAFailure(t *testing.T) {
 		checkEqual(t, "ShardCount", owners.ShardCount, expectedCount)
 	}
 }
+
+func TestSessionDropsAMembershipThatHasLeft(t *testing.T) {
+	session := openSession(connectToCluster(t))
+	membership := must(session.JoinShardSet(background, createName(), 1, "a", nil, ShardOptions{}))
+	waitForShardCount(t, membership, 1)
+	checkNoError(t, membership.Leave(background))
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	checkEqual(t, "the number of memberships", len(session.memberships)+len(session.updateReceivers), 0)
+}

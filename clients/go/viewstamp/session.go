@@ -28,13 +28,14 @@ type Session struct {
 	closeOnce  sync.Once
 
 	grantStreamOnce sync.Once
-	grantStream     *core.Call
 
 	// The stream of grants takes this mutex under that of package core, so no call of that package may hold it.
 	mutex       sync.Mutex
 	isClosing   bool
 	candidacies map[string]*candidacy
-	// The latest membership in each set.
+	// Shard tokens up to this revision belong to memberships that have left.
+	lastLeaveRevision int64
+	// The latest membership in each set, until it has left.
 	memberships map[string]*ShardMembership
 	// The memberships that have not left, which may include the predecessor of the latest.
 	updateReceivers map[*ShardMembership]struct{}
@@ -164,53 +165,6 @@ func (s *Session) finishClose(memberships []*ShardMembership) {
 	} else {
 		l.end(closeReason)
 	}
-	s.grantStreamOnce.Do(func() {})
-	if s.grantStream != nil {
-		l.channel.CloseStream(s.grantStream)
-	}
 	l.client.removeSession(s)
 	close(s.closed)
-}
-
-func (s *Session) openGrantStream() {
-	s.grantStreamOnce.Do(func() {
-		l := s.lease
-		dispatcher := &grantDispatcher{s, &wire.WatchGrantsRequest{Session: l.reference}}
-		request := &wire.Request{Body: &wire.Request_WatchGrants{WatchGrants: dispatcher.request}}
-		s.grantStream = l.channel.StartStream(l.ctx, request, core.CallOptions{Group: l.group}, dispatcher)
-	})
-}
-
-// grantDispatcher passes the updates of a session's stream of grants to its candidacies and memberships.
-type grantDispatcher struct {
-	session *Session
-	request *wire.WatchGrantsRequest
-}
-
-func (d *grantDispatcher) HandleResponse(response *wire.Response, _ bool) bool {
-	s, update := d.session, response.GetWatchGrants()
-	d.request.ResumeRevision = update.GetResumeRevision()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, grant := range update.GetGrants() {
-		if grant.Kind == wire.Grant_ELECTION && s.candidacies[grant.Election] != nil {
-			s.candidacies[grant.Election].onGrant(grant.Token)
-		}
-	}
-	for m := range s.updateReceivers {
-		m.addUpdate(update)
-	}
-	return true
-}
-
-// HandleFailure ends the session, which would otherwise keep grants that it does not know of.
-func (d *grantDispatcher) HandleFailure(failure *core.Failure) {
-	s := d.session
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosing && failure.Code == wire.FailureCode_SESSION_NOT_FOUND {
-		s.lease.end(closeReason)
-	} else {
-		s.lease.endAfterFailure(failure.Message, convertFailure(failure))
-	}
 }

@@ -70,6 +70,8 @@ export class Lease {
   /** Is aborted with a `SessionEndedError` once the session has ended locally. */
   readonly signal: AbortSignal;
   period: ValidityPeriod;
+  /** Shard tokens up to this revision belong to memberships that have left. */
+  lastLeaveRevision = 0n;
   /** Runs when a renewal has started another period. */
   onNewPeriod: (() => void) | undefined;
   readonly #controller = new AbortController();

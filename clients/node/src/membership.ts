@@ -39,7 +39,7 @@ export class ShardMembership {
   readonly stopped = new Latch();
   /** @internal Set once the cluster has confirmed the leave, or the session has ended. */
   readonly left = new Latch();
-  /** @internal Tokens up to this belong to earlier memberships of the session. After the leave, that includes this one. */
+  /** @internal Tokens up to this belong to earlier memberships of the session. */
   tokenFloor = 0n;
   /** @internal When an `onPrepare` has last succeeded. */
   lastPreparedTime = -Infinity;
@@ -199,10 +199,8 @@ export class ShardMembership {
 
   /** Returns the member id, or undefined if a later process has the instance id. */
   async #sendJoin(shardCount: number, predecessor: ShardMembership | undefined): Promise<bigint | undefined> {
-    if (predecessor) {
-      await predecessor.left.wait();
-      this.tokenFloor = predecessor.tokenFloor;
-    }
+    if (predecessor) await predecessor.left.wait();
+    this.tokenFloor = this.lease.lastLeaveRevision;
     if (this.isLeaving) throw this.lease.signal.reason ?? this.lease.createEndedError("it was closed");
     const request = {
       ...this.settings.request,
@@ -227,7 +225,8 @@ export class ShardMembership {
       // A repetition of the leave's start must not follow the leave, where it could end a later membership.
       await this.#leaveStart;
       this.receiver.stop();
-      this.tokenFloor = await this.lease.runRelease({ case: "leaveShardSet", value: this.#createLeaveRequest() });
+      const revision = await this.lease.runRelease({ case: "leaveShardSet", value: this.#createLeaveRequest() });
+      if (revision > this.lease.lastLeaveRevision) this.lease.lastLeaveRevision = revision;
     }
     this.left.set();
     if (this.#isReplaced) await this.runCallback("onReplaced", () => this.listener.onReplaced?.());

@@ -8,11 +8,13 @@ import type { Lease } from "./lease.js";
 import { LoadCursor } from "./loads.js";
 import { ShardMembership } from "./membership.js";
 import { checkListener, completeOptions, type ShardListener, type ShardOptions } from "./shard-options.js";
-import { addAbortCallback } from "./waiting.js";
+import { addAbortCallback, sleep } from "./waiting.js";
 import { Grant_Kind, type GrantsUpdate } from "./wire/elections_pb.js";
 import { FailureCode } from "./wire/failure_pb.js";
 
 const CLOSE_CAUSE = "it was closed";
+/** The attempts to open a refused stream of grants, which span one TTL. */
+const MAX_REFUSAL_COUNT = 10;
 
 /** A lease that owns ephemeral keys and grants. The client renews it until its close, also through an outage. */
 export class Session {
@@ -20,7 +22,7 @@ export class Session {
   readonly lease: Lease;
   /** The latest candidacy in each election. */
   readonly #candidacies = new Map<string, Candidacy>();
-  /** The latest membership in each set. */
+  /** The latest membership in each set, until it has left. */
   readonly #memberships = new Map<string, ShardMembership>();
   /** The memberships that have not left, which may include the predecessor of the latest. */
   readonly #updateReceivers = new Set<ShardMembership>();
@@ -128,7 +130,10 @@ export class Session {
     const membership = new ShardMembership(this.lease, shardSet, workerName, listener, settings);
     this.#memberships.set(shardSet, membership);
     this.#updateReceivers.add(membership);
-    void membership.left.wait().then(() => this.#updateReceivers.delete(membership));
+    void membership.left.wait().then(() => {
+      this.#updateReceivers.delete(membership);
+      if (this.#memberships.get(shardSet) === membership) this.#memberships.delete(shardSet);
+    });
     await membership.join(shardCount, predecessor, limits);
     return membership;
   }
@@ -173,24 +178,41 @@ export class Session {
   #openGrantStream(): void {
     const lease = this.lease;
     if (this.#closeResult) throw lease.signal.reason ?? lease.createEndedError(CLOSE_CAUSE);
-    if (this.#grantStream) return;
-    let resumeRevision = 0n;
+    if (!this.#grantStream) this.#startGrantStream(0n, 0);
+  }
+
+  #startGrantStream(resumeRevision: bigint, refusalCount: number): void {
+    const lease = this.lease;
     this.#grantStream = lease.channel.createStream({
       createRequest: () => ({ case: "watchGrants", value: { session: lease.reference, resumeRevision } }),
       handleResponse: (response) => {
         const update = getBody(response, "watchGrants");
         resumeRevision = update.resumeRevision;
+        refusalCount = 0;
         // The application's code must not run within a call of the channel.
         queueMicrotask(() => this.#applyUpdate(update));
         return true;
       },
-      // The session would otherwise keep grants that it does not know of.
-      handleFailure: (error) => {
-        const isClosed = this.#closeResult && error instanceof SessionEndedError;
-        queueMicrotask(() => lease.endAfterFailure(isClosed ? CLOSE_CAUSE : error.message, error));
-      },
+      handleFailure: (error) =>
+        queueMicrotask(() => void this.#reopenGrantStream(error, resumeRevision, refusalCount + 1)),
     });
     lease.channel.execute(this.#grantStream, { group: lease.group }).catch(() => {});
+  }
+
+  /** Ends a session that lacks its stream for a TTL, because it would keep grants that it does not know of. */
+  async #reopenGrantStream(error: Error, resumeRevision: bigint, refusalCount: number): Promise<void> {
+    const lease = this.lease;
+    if (
+      error instanceof SessionEndedError ||
+      error instanceof NamespaceNotFoundError ||
+      refusalCount > MAX_REFUSAL_COUNT
+    ) {
+      const isClosed = this.#closeResult && error instanceof SessionEndedError;
+      lease.endAfterFailure(isClosed ? CLOSE_CAUSE : error.message, error);
+      return;
+    }
+    await sleep(lease.ttlMs / MAX_REFUSAL_COUNT, lease.signal);
+    if (!lease.signal.aborted) this.#startGrantStream(resumeRevision, refusalCount);
   }
 
   #applyUpdate(update: GrantsUpdate): void {

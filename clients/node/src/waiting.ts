@@ -79,6 +79,11 @@ export function waitForPromise(promise: Promise<unknown>, timeoutMs: number, sig
   });
 }
 
+/** Ends early when `signal` is aborted. */
+export function sleep(durationMs: number, signal: AbortSignal | undefined): Promise<unknown> {
+  return waitForPromise(new Latch().wait(), durationMs, signal);
+}
+
 /**
  * Runs `callback` after `delayMs`, and after the sockets have been read once more. After a blocked event loop, timers
  * run before I/O, and would take the responses that wait in a socket for silence.

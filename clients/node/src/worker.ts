@@ -5,7 +5,7 @@ import type { FencingToken, LossReason } from "./leadership.js";
 import type { Namespace } from "./namespace.js";
 import type { ShardHolder } from "./shard-holder.js";
 import type { ShardListener, ShardOptions } from "./shard-options.js";
-import { Latch, waitForPromise } from "./waiting.js";
+import { sleep, waitForPromise } from "./waiting.js";
 
 const DEFAULT_TTL_MS = 10_000;
 const REJOIN_DELAY_MS = 500;
@@ -71,11 +71,6 @@ export class OwnedShard implements FencingToken {
     );
     return !this.isOwner();
   }
-}
-
-/** Ends early when `signal` is aborted. */
-function sleep(durationMs: number, signal: AbortSignal | undefined): Promise<unknown> {
-  return waitForPromise(new Latch().wait(), durationMs, signal);
 }
 
 function isTransient(error: unknown): boolean {

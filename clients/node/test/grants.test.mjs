@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { GrantLostError, InvalidArgumentError, UnavailableError } from "viewstamp";
 import { Leadership } from "../dist/leadership.js";
 import { ValidityPeriod } from "../dist/lease.js";
@@ -84,4 +86,18 @@ test("a session joins a set again after its leave", withCluster, async (context)
   const [, second] = await Promise.all([first.leave({ failed: true }), session.joinShardSet(shardSet, 1, "a", {})]);
   await waitUntil(() => second.isOwner(0));
   assert.ok(second.getOwnership(0).token > token);
+});
+
+test("a session drops a membership that has left", withCluster, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc");
+  const session = await openNamespace(context).openSession(30_000);
+  const reference = await session.joinShardSet(createName(), 1, "a", {}).then(async (shards) => {
+    await shards.leave();
+    return new WeakRef(shards);
+  });
+  await waitUntil(() => {
+    collectGarbage();
+    return reference.deref() === undefined;
+  });
 });

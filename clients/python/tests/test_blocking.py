@@ -147,6 +147,14 @@ def test_observation_that_has_failed_has_no_current_value(client, namespace, nam
         _ = observation.current
 
 
+@pytest.mark.parametrize("method_name", ["observe_shard_set", "observe_leader"])
+def test_closed_observation_has_no_current_value(namespace, name, method_name):
+    with getattr(namespace, method_name)(name) as observation:
+        assert observation.current == next(observation)
+    with pytest.raises(viewstamp.UnavailableError, match="closed"):
+        _ = observation.current
+
+
 def test_election_that_is_named_like_a_shard_is_no_replacement(namespace, name):
     session = namespace.open_session(60)
     session.campaign(f"{name}/0")

@@ -74,4 +74,5 @@ def test_suspension_reports_the_loss_without_a_check(monkeypatch):
 @pytest.mark.skipif(sys.platform != "linux", reason="CLOCK_BOOTTIME exists only on Linux")
 def test_clock_counts_suspension(monkeypatch):
     monkeypatch.setattr(time, "clock_gettime", {time.CLOCK_BOOTTIME: 42}.__getitem__)
+    monkeypatch.delattr(time, "CLOCK_BOOTTIME")
     assert clock.get_time() == 42

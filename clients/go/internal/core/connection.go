@@ -23,6 +23,8 @@ const (
 	keyHashingLevel = 4
 
 	handshakeTimeout = 10 * time.Second
+	// firstRoundTimeout applies until each of a host's several addresses has had an attempt.
+	firstRoundTimeout = 3 * time.Second
 	// closeTimeout limits the write of a connection's last frames.
 	closeTimeout = 100 * time.Millisecond
 
@@ -35,6 +37,8 @@ const (
 // Its methods run without the pool's mutex, except for beginFrame and endFrame.
 type connection struct {
 	node *node
+	// Those of the node at the start of this connection.
+	attemptIndex, failureCount int
 	// Done when the node has dropped this connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -74,7 +78,17 @@ func (c *connection) runIfCurrent(action func()) {
 func (c *connection) open(hello *wire.Hello) (*wire.HelloReply, *Failure) {
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", c.node.address)
+	addresses, err := listAddresses(ctx, c.node.address, c.attemptIndex)
+	if err != nil {
+		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "%v", err)
+	}
+	timeout := handshakeTimeout
+	if len(addresses) > max(1, c.failureCount) {
+		timeout = firstRoundTimeout
+	}
+	ctx, cancelAttempt := context.WithTimeout(ctx, timeout)
+	defer cancelAttempt()
+	socket, err := dialFirst(ctx, addresses)
 	if err != nil {
 		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "%v", err)
 	}
@@ -89,7 +103,7 @@ func (c *connection) open(hello *wire.Hello) (*wire.HelloReply, *Failure) {
 	case err == nil:
 		return reply, nil
 	case ctx.Err() != nil:
-		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "no handshake within %v", handshakeTimeout)
+		return nil, newFailure(wire.FailureCode_UNAVAILABLE, "no handshake within %v", timeout)
 	case errors.As(err, &verificationError):
 		return nil, newFailure(wire.FailureCode_UNAUTHENTICATED, "the node's certificate is rejected: %v", verificationError.Err)
 	case errors.As(err, &operationError) && operationError.Op == "remote error":

@@ -53,6 +53,7 @@ type node struct {
 	connectStartTime time.Duration
 	nextConnectTime  time.Duration
 	failureCount     int
+	attemptIndex     int
 	pingTime         time.Duration
 	roundTripTime    time.Duration
 }
@@ -62,7 +63,8 @@ func (n *node) connect(now time.Duration) {
 	if n.connection != nil || now < n.nextConnectTime || n.pool.isClosed || !n.pool.handshakes.allowsAttempt(now) {
 		return
 	}
-	c := &connection{node: n, hasOutput: make(chan struct{}, 1)}
+	n.attemptIndex++
+	c := &connection{node: n, attemptIndex: n.attemptIndex, failureCount: n.failureCount, hasOutput: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	n.connection, n.connectStartTime = c, now
 	hello := &wire.Hello{

@@ -162,7 +162,7 @@ func (p *Pool) unlock() {
 
 func (p *Pool) getNode(address string) *node {
 	if p.nodes[address] == nil {
-		p.nodes[address] = &node{pool: p, address: address, handlers: map[uint64]responseHandler{}}
+		p.nodes[address] = &node{attemptIndex: rand.N(1 << 16), pool: p, address: address, handlers: map[uint64]responseHandler{}}
 	}
 	return p.nodes[address]
 }

@@ -1,4 +1,4 @@
-import { connect as connectTcp, type Socket } from "node:net";
+import { connect as connectTcp, type LookupFunction, type Socket } from "node:net";
 import { connect as connectTls, TLSSocket } from "node:tls";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { getTime } from "../clock.js";
@@ -14,13 +14,24 @@ import {
   ResponseSchema,
 } from "../wire/wire_pb.js";
 import { FrameReader, FrameWriter } from "./frames.js";
+import type { HostResolver } from "./hosts.js";
 import type { TlsState } from "./tls.js";
 
 const HANDSHAKE_TIMEOUT_MS = 10_000;
+/** Applies until each of a host's several addresses has had an attempt. */
+const FIRST_ROUND_TIMEOUT_MS = 3000;
 /** Limits the write of a connection's last frames. */
 const CLOSE_TIMEOUT_MS = 100;
 const MAX_HELLO_REPLY_BYTES = 64 << 10;
 const MAX_RESPONSE_BYTES = 1 << 30;
+
+export interface ConnectionTarget {
+  host: string;
+  port: number;
+  resolver: HostResolver;
+  /** The consecutive failures of earlier connections. */
+  failureCount: number;
+}
 
 export interface ConnectionListener {
   onAccepted(): void;
@@ -45,11 +56,11 @@ export class Connection {
   readonly #socket: Socket;
   readonly #reader = new FrameReader();
   readonly #writer = new FrameWriter();
-  readonly #handshakeTimer: NodeJS.Timeout;
+  #handshakeTimer: NodeJS.Timeout | undefined;
   #hasHelloReply = false;
   #isClosed = false;
 
-  constructor(host: string, port: number, tls: TlsState | undefined, hello: Hello, listener: ConnectionListener) {
+  constructor(target: ConnectionTarget, tls: TlsState | undefined, hello: Hello, listener: ConnectionListener) {
     this.#listener = listener;
     // With TLS, this callback follows the verification of the chain. The access token must precede no check.
     const sendHello = (): void => {
@@ -64,17 +75,23 @@ export class Connection {
         this.sendFrame(toBinary(HelloSchema, { ...hello, accessToken: tls?.getAccessToken() ?? "" }));
       }
     };
-    this.#socket = tls
-      ? connectTls({ host, port, ...tls.createOptions() }, sendHello)
-      : connectTcp(port, host, sendHello);
+    const lookup: LookupFunction = (host, _, callback) => {
+      target.resolver.listAddresses(host).then(
+        (addresses) => {
+          if (addresses.length > Math.max(1, target.failureCount)) this.#startHandshakeTimer(FIRST_ROUND_TIMEOUT_MS);
+          callback(null, addresses);
+        },
+        (error) => callback(error, []),
+      );
+    };
+    const options = { host: target.host, port: target.port, lookup, autoSelectFamily: true };
+    this.#socket = tls ? connectTls({ ...options, ...tls.createOptions() }, sendHello) : connectTcp(options, sendHello);
     this.#socket.setNoDelay(true);
     this.#socket.once("connect", () => this.#isClosed || listener.onAccepted());
     this.#socket.on("data", (chunk) => this.#readFrames(chunk));
     this.#socket.on("error", (error) => this.#handleError(error));
     this.#socket.on("end", () => this.#handleError(new Error("the node has closed the connection")));
-    this.#handshakeTimer = setTimeoutAfterIo(() => {
-      if (!this.#hasHelloReply) this.#fail(FailureCode.UNAVAILABLE, `no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`);
-    }, HANDSHAKE_TIMEOUT_MS);
+    this.#startHandshakeTimer(HANDSHAKE_TIMEOUT_MS);
   }
 
   /** The frames that the caller adds are sent with all others of this tick. */
@@ -100,6 +117,14 @@ export class Connection {
     } else {
       this.#socket.destroy();
     }
+  }
+
+  #startHandshakeTimer(timeoutMs: number): void {
+    if (this.#isClosed) return;
+    clearTimeout(this.#handshakeTimer);
+    this.#handshakeTimer = setTimeoutAfterIo(() => {
+      if (!this.#hasHelloReply) this.#fail(FailureCode.UNAVAILABLE, `no handshake within ${timeoutMs} ms`);
+    }, timeoutMs);
   }
 
   #flush(): void {

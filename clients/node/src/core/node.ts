@@ -4,6 +4,7 @@ import { computeBackoff, setTimeoutAfterIo } from "../waiting.js";
 import { FailureCode } from "../wire/failure_pb.js";
 import { type HelloReply, HelloSchema, RequestSchema, type Response } from "../wire/wire_pb.js";
 import { Connection, type ConnectionListener, parseAddress } from "./connection.js";
+import { HostResolver } from "./hosts.js";
 import type { Pool } from "./pool.js";
 
 export const TICK_INTERVAL_MS = 10;
@@ -45,6 +46,7 @@ export class Node implements ConnectionListener {
   /** Why the last connection has ended. Undefined while it works, and before the first has ended. */
   problem: Problem | undefined;
   readonly #pool: Pool;
+  readonly #resolver = new HostResolver();
   readonly #handlers = new Map<number, ResponseHandler>();
   #lastRequestId = 0;
   #livenessTimer: NodeJS.Timeout | undefined;
@@ -72,7 +74,8 @@ export class Node implements ConnectionListener {
       clusterId: pool.clusterId,
       featureLevel: FEATURE_LEVEL,
     });
-    this.connection = new Connection(address.host, address.port, pool.tls, hello, this);
+    const target = { ...address, resolver: this.#resolver, failureCount: this.#failureCount };
+    this.connection = new Connection(target, pool.tls, hello, this);
     this.connectStartTime = now;
   }
 

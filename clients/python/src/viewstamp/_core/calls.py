@@ -133,8 +133,9 @@ class CallQueue:
 
     def remove_call(self, call: Call) -> None:
         del self.calls[call]
-        if not self.calls:
-            self._unsent.clear()
+        # Without a usable member, nothing else frees the requests of removed calls.
+        if len(self._unsent) > 2 * len(self.calls):
+            self._unsent = deque(dict.fromkeys(filter(self.calls.__contains__, self._unsent)))
 
     def retry_call(self, call: Call) -> None:
         self._unsent.appendleft(call)

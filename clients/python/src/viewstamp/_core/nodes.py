@@ -16,6 +16,7 @@ from viewstamp._core import clock
 from viewstamp._core.connection import Connection
 from viewstamp._core.credentials import Credentials
 from viewstamp._core.handshakes import HandshakeBackoff
+from viewstamp._core.hosts import HostResolver
 from viewstamp._core.tasks import InternalTask
 from viewstamp.errors import InvalidArgumentError, UnavailableError
 
@@ -23,6 +24,8 @@ PROTOCOL_VERSION = 1
 FEATURE_LEVEL = 5
 
 _HANDSHAKE_TIMEOUT_SECONDS = 10
+# Applies until each of a host's several addresses has had an attempt.
+_FIRST_ROUND_TIMEOUT_SECONDS = 3
 _IDLE_PING_SECONDS = 1
 # After the first the streams move to another member, and after the second the connection is closed.
 _STREAM_PING_TIMEOUT_SECONDS = 0.4
@@ -136,6 +139,9 @@ class Node:
         self.failure: proto.Failure | None = None
         self.connect_start_time = 0.0
         self._host, self._port = parse_address(address)
+        self._resolver = HostResolver(self._host)
+        self._handshake_seconds = _HANDSHAKE_TIMEOUT_SECONDS
+        self._handshake_deadline = 0.0
         self._pool = pool
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None
@@ -219,20 +225,43 @@ class Node:
         sample_seconds = min(clock.get_time() - send_time, self.get_late_seconds())
         self._round_trip_seconds += (sample_seconds - self._round_trip_seconds) / 4
 
-    async def _run_connection(self, connection: Connection) -> None:
+    async def _open_socket(self, connection: Connection, addresses: list[str]) -> None:
+        is_accepted = False
+
         def on_accepted() -> Connection:
+            nonlocal is_accepted
+            is_accepted = True
             self._pool.handshakes.record_accept(self.address, clock.get_time())
             return connection
 
         context = self._pool.credentials.reload_files() if self._pool.credentials else None
-        try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+        for address in addresses:
+            try:
                 await asyncio.get_running_loop().create_connection(
-                    on_accepted, self._host, self._port, ssl=context
+                    on_accepted,
+                    address,
+                    self._port,
+                    ssl=context,
+                    server_hostname=self._host if context else None,
                 )
+                return
+            except OSError:
+                if is_accepted or address == addresses[-1]:
+                    raise
+
+    async def _run_connection(self, connection: Connection) -> None:
+        self._handshake_seconds = _HANDSHAKE_TIMEOUT_SECONDS
+        try:
+            async with asyncio.timeout(self._handshake_seconds) as timeout:
+                addresses = await self._resolver.list_addresses()
+                if len(addresses) > max(1, self._failure_count):
+                    self._handshake_seconds = _FIRST_ROUND_TIMEOUT_SECONDS
+                    timeout.reschedule(asyncio.get_running_loop().time() + self._handshake_seconds)
+                self._handshake_deadline = clock.get_time() + self._handshake_seconds
+                await self._open_socket(connection, addresses)
         except TimeoutError:
-            self._fail(proto.UNAVAILABLE, f"no connection within {_HANDSHAKE_TIMEOUT_SECONDS} s")
-        except (OSError, UnicodeError) as error:
+            self._fail(proto.UNAVAILABLE, f"no connection within {self._handshake_seconds} s")
+        except Exception as error:
             self._on_connection_lost(connection, error)
         while self._connection is connection:
             await asyncio.sleep(_IDLE_PING_SECONDS / 2)
@@ -279,8 +308,8 @@ class Node:
 
     def _check_liveness(self, now: float) -> None:
         if not self.is_ready:
-            if now - self.connect_start_time > _HANDSHAKE_TIMEOUT_SECONDS:
-                self._fail(proto.UNAVAILABLE, f"no handshake within {_HANDSHAKE_TIMEOUT_SECONDS} s")
+            if now > self._handshake_deadline:
+                self._fail(proto.UNAVAILABLE, f"no handshake within {self._handshake_seconds} s")
         elif self.get_ping_age(now) > _PING_TIMEOUT_SECONDS:
             self._fail(proto.UNAVAILABLE, f"no response within {_PING_TIMEOUT_SECONDS} s")
         elif self._handlers:

@@ -68,6 +68,8 @@ class Lease:
         self.loss_listeners: dict[Callable[[LossReason], None], None] = {}
         # Called when a renewal has made grants usable again.
         self.recovery_listeners: set[Callable[[], None]] = set()
+        # Shard tokens up to this revision belong to memberships that have left.
+        self.last_leave_revision = 0
         self.loads = LoadCursor(info.session_id)
         self.end_listeners: list[Callable[[], None]] = []
         self._end_message = "it was closed"

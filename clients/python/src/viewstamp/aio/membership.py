@@ -78,7 +78,7 @@ class ShardMembership:
         self._start_leaving_task: asyncio.Task[int] | None = None
         lease.loss_listeners[self._on_loss] = None
         lease.recovery_listeners.add(self._schedule_delivery)
-        lease.start_task(self._run())
+        self._task = lease.start_task(self._run())
 
     def get_ownership(self, shard: int) -> Leadership | None:
         """Returns the grant of `shard` if it is valid now."""
@@ -155,11 +155,17 @@ class ShardMembership:
             raise self._join_error
 
     async def _wait_until_stopped(self) -> None:
-        if self._predecessor is not None:
-            await self._predecessor._wait_until_stopped()
-        await self._grants_ended.wait()
-        while self._stop_tasks:
-            await asyncio.wait(self._stop_tasks)
+        for membership in self._list_chain():
+            await membership._grants_ended.wait()
+            while membership._stop_tasks:
+                await asyncio.wait(membership._stop_tasks)
+
+    def _list_chain(self) -> list["ShardMembership"]:
+        """Returns the session's earlier memberships of the set that may not have left, and this."""
+        chain = [self]
+        while chain[-1]._predecessor is not None:
+            chain.append(chain[-1]._predecessor)
+        return chain[::-1]
 
     def _create_timeout_error(self, action: str) -> OutcomeUnknownError:
         return OutcomeUnknownError(
@@ -171,7 +177,8 @@ class ShardMembership:
         lease = self._lease
         if self._predecessor is not None:
             await self._predecessor._left.wait()
-            self._token_floor, self._predecessor = self._predecessor._token_floor, None
+            self._predecessor = None
+        self._token_floor = lease.last_leave_revision
         try:
             await self._join_set()
         except NotAppliedError as error:
@@ -185,11 +192,13 @@ class ShardMembership:
                 await self._start_leaving_task
             self._member_id = 0
             command = proto.Command(leave_shard_set=self._create_leave_request())
-            self._token_floor = await lease.release_grants(command)
+            revision = await lease.release_grants(command)
+            lease.last_leave_revision = max(lease.last_leave_revision, revision)
         self._start_leave(LossReason.RESIGNED)
         for shard in list(self._undelivered):
             self._drop_grant(shard)
         self._left.set()
+        lease.loads.sources.pop(self._request.shard_set, None)
         del lease.loss_listeners[self._on_loss]
         lease.recovery_listeners.discard(self._schedule_delivery)
         if self._is_replaced:
@@ -269,9 +278,6 @@ class ShardMembership:
     # Grants
 
     def _on_grant(self, shard: int, grant: proto.Grant) -> None:
-        if self._predecessor is not None:
-            # It may still wait for the release requests of its leave.
-            self._predecessor._on_grant(shard, grant)
         holder = self._holders.get(shard)
         if holder is not None and grant.token > holder.ownership.token:
             holder.ownership._lose(LossReason.DEADLINE_PASSED)

@@ -13,11 +13,20 @@ from viewstamp.aio._lease import Lease, is_in_shard_callback
 from viewstamp.aio._registry import ShardRegistry
 from viewstamp.aio.leadership import Leadership
 from viewstamp.aio.membership import ShardMembership
-from viewstamp.errors import InvalidArgumentError, SessionEndedError, ViewstampError, create_error
+from viewstamp.errors import (
+    InvalidArgumentError,
+    NamespaceNotFoundError,
+    SessionEndedError,
+    ViewstampError,
+    create_error,
+)
 from viewstamp.grants import LossReason
 from viewstamp.shards import MAX_SHARD_COUNT, ShardListener, ShardOptions, overrides_on_prepare
 
 DEFAULT_SHARD_OPTIONS = ShardOptions()
+
+# The attempts to open a refused stream of grants, which span one TTL.
+_MAX_REFUSAL_COUNT = 10
 
 
 class Session:
@@ -33,6 +42,7 @@ class Session:
         self._candidacies: dict[str, Candidacy] = {}
         self._memberships: dict[str, ShardMembership] = {}
         self._grant_stream: StreamCall | None = None
+        self._refusal_count = 0
         self._close_task: asyncio.Task[None] | None = None
         open_sessions.add(self)
         lease.loss_listeners[self._on_loss] = None
@@ -127,6 +137,7 @@ class Session:
             self._lease, request, listener, options, self._registry, self._timeout, predecessor
         )
         self._memberships[shard_set] = membership
+        membership._task.add_done_callback(lambda _: self._remove_membership(shard_set, membership))
         await membership._wait_until_joined()
         return membership
 
@@ -185,21 +196,43 @@ class Session:
         if self._candidacies.get(election) is candidacy:
             del self._candidacies[election]
 
+    def _remove_membership(self, shard_set: str, membership: ShardMembership) -> None:
+        if self._memberships.get(shard_set) is membership:
+            del self._memberships[shard_set]
+
     def _open_grant_stream(self) -> None:
         lease = self._lease
         lease.check_open()
         if self._grant_stream is None:
             request = proto.Request(watch_grants=proto.WatchGrantsRequest(session=lease.reference))
-            # Without the stream, the session would keep grants that it does not know of.
             self._grant_stream = StreamCall(
-                request,
-                self._dispatch_grants,
-                lambda error: lease.end_after_failure(str(error), error),
-                lease.group_id,
+                request, self._dispatch_grants, self._on_stream_failure, lease.group_id
             )
             lease.channel.start_call(self._grant_stream)
 
+    def _on_stream_failure(self, error: ViewstampError) -> None:
+        """Without the stream, the session would keep grants that it does not know of."""
+        lease = self._lease
+        self._refusal_count += 1
+        if (
+            isinstance(error, SessionEndedError | NamespaceNotFoundError)
+            or lease.channel.pool.is_closed
+            or self._refusal_count > _MAX_REFUSAL_COUNT
+        ):
+            lease.end_after_failure(str(error), error)
+        else:
+            delay_seconds = lease.ttl / _MAX_REFUSAL_COUNT
+            asyncio.get_running_loop().call_later(delay_seconds, self._reopen_grant_stream)
+
+    def _reopen_grant_stream(self) -> None:
+        if self._grant_stream is not None and not self._lease.ended.is_set():
+            try:
+                self._lease.channel.start_call(self._grant_stream)
+            except ViewstampError as error:
+                self._lease.end_after_failure(str(error), error)
+
     def _dispatch_grants(self, response: proto.Response, is_first: bool) -> None:
+        self._refusal_count = 0
         if self._grant_stream is not None:
             request = self._grant_stream.request.watch_grants
             request.resume_revision = response.watch_grants.resume_revision
@@ -209,7 +242,9 @@ class Session:
         for grant in response.watch_grants.grants:
             shard_set, _, shard = grant.election.rpartition("/")
             if grant.kind == proto.Grant.SHARD and shard_set in self._memberships:
-                self._memberships[shard_set]._on_grant(int(shard), grant)
+                # An earlier membership may still wait for the release requests of its leave.
+                for membership in self._memberships[shard_set]._list_chain():
+                    membership._on_grant(int(shard), grant)
             elif grant.kind == proto.Grant.ELECTION and grant.election in self._candidacies:
                 self._candidacies[grant.election].on_grant(grant.token)
         for membership in self._memberships.values():

@@ -11,7 +11,7 @@ from viewstamp._core import clock
 from viewstamp._core.calls import StreamCall
 from viewstamp._core.channel import Channel
 from viewstamp._core.nodes import check_process
-from viewstamp.errors import ViewstampError
+from viewstamp.errors import UnavailableError, ViewstampError
 from viewstamp.grants import Leader, decode_leader
 from viewstamp.keys import WatchEvent, decode_entry
 
@@ -82,6 +82,8 @@ class Subscription(abc.ABC, Generic[T]):
         if self._error is not None:
             # Each raise of one instance would lengthen its traceback.
             raise copy.copy(self._error)
+        if self._is_closed:
+            raise UnavailableError("the stream is closed")
 
     def _take_item(self) -> T:
         return self._items.popleft()

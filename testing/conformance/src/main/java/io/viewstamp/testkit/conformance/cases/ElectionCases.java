@@ -5,6 +5,8 @@ import static io.viewstamp.testkit.conformance.fixture.Checks.checkTrue;
 import static io.viewstamp.testkit.conformance.fixture.Checks.waitUntil;
 
 import io.viewstamp.client.Leader;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -65,6 +67,39 @@ final class ElectionCases {
         checkEqual("is_leader", leader.sampleLeadership(), false);
         revoked.awaitEvent("ended");
         revoked.send("campaign", "election", "other", "value", "v").awaitError("session_ended", "");
+    }
+
+    static void checkRefusedGrantStream(CaseContext context) {
+        RecordingClient client = context.connectThroughProxy();
+        AtomicInteger remainingRefusalCount = new AtomicInteger(1);
+        client.getProxy().setInterceptor(new Interceptor() {
+            @Override
+            public void onRequest(ProxiedConnection connection, Request request) {
+                if (request.hasWatchGrants() && remainingRefusalCount.getAndDecrement() > 0) {
+                    connection.sendFailure(
+                            request.getId(),
+                            Failure.newBuilder()
+                                    .setCode(FailureCode.LIMIT_EXCEEDED)
+                                    .setMessage("too many streams"));
+                } else {
+                    connection.sendToNode(request);
+                }
+            }
+        });
+        RecordingClient other = context.connect();
+        RemoteCandidate leader = other.startCampaign(other.openSession(), "e");
+        leader.awaitToken();
+        RemoteCandidate successor = client.startCampaign(client.openSession(Duration.ofSeconds(9)), "e");
+        waitUntil("the refusal of the stream", () -> remainingRefusalCount.get() <= 0);
+        leader.getHandle().call("close");
+        successor.awaitToken();
+        waitUntil("another attempt to open the stream", () -> remainingRefusalCount.get() < 0);
+        checkTrue(successor.sampleLeadership(), "one refusal of the stream of grants has ended the leadership");
+
+        remainingRefusalCount.set(Integer.MAX_VALUE);
+        Invocation session = client.openSession(Duration.ofSeconds(6));
+        client.startCampaign(session, "e");
+        session.awaitEvent("ended");
     }
 
     static void checkElections(CaseContext context) {
