@@ -44,9 +44,19 @@ final class LoadCases {
                 client, client.openSession(Duration.ofSeconds(12)), "shard_count", SHARD_COUNT, "key_hashing", true);
         worker.awaitShardCount(SHARD_COUNT);
         checkTrue(readStatus(context).keyHashing(), "the join has not set hashes_keys");
-        new RemoteWorker(
-                        client, client.openSession(Duration.ofSeconds(12)), "key_hashing", true, "no_key_hashing", true)
-                .getHandle()
+        client.openSession(Duration.ofSeconds(12))
+                .send(
+                        "join_shard_set",
+                        "shard_set",
+                        RemoteWorker.SHARD_SET,
+                        "shard_count",
+                        SHARD_COUNT,
+                        "worker",
+                        "both",
+                        "key_hashing",
+                        true,
+                        "no_key_hashing",
+                        true)
                 .awaitError("invalid_argument", "hashing");
         for (String load : List.of("-1", "NaN", "Infinity")) {
             reportLoad(worker, 0, load).awaitError("invalid_argument", "load");
