@@ -8,7 +8,7 @@ surveyed every node by itself, with no limit but 8,192 requests in progress.
 
 **Fix.**
 
-- A set keeps its summary until an entry changes it (`ShardSet.getSummary`). All reads between two changes share one scan, whether they come from `status`, `getInfo`, the list of sets,
+- A set of 8 shards or more keeps its summary until an entry changes it (`ShardSet.getSummary`). All reads between two changes share one scan, whether they come from `status`, `getInfo`, the list of sets,
   the metrics, `/ready` or the etcd API. The result of a logged command never uses that cache, so it cannot make replicas differ.
 - `QueryBatcher` runs equal `status` and `namespace list` requests in turn. Those that wait share the next survey, which starts after they have arrived. Responses leave at 64 KiB per
   millisecond, and the 1,025th waiting request is refused as overloaded.

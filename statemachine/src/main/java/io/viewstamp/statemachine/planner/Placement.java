@@ -36,7 +36,7 @@ final class Placement {
     boolean hasLoads;
 
     private final NamespaceLoads loads;
-    private final Long2ObjectOpenHashMap<PlannedWorker> workers = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<PlannedWorker> workers = new Long2ObjectOpenHashMap<>(0);
 
     /** The latest worker with each key. Earlier ones are usually former processes, and count in no other set. */
     private final Map<ByteString, PlannedWorker> linkedWorkers = new HashMap<>();

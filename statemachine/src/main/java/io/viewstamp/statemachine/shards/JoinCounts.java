@@ -7,7 +7,9 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.format.JoinCount;
 import io.viewstamp.statemachine.format.MemberSettings;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps workers with different shard counts apart, unless all have declared that they hash no keys. Otherwise one key could
@@ -21,7 +23,7 @@ final class JoinCounts {
     private final ManagedShardSet shardSet;
 
     /** Of the revoked owners of held shards, which may still work. Empty once no shard is held. */
-    final Set<JoinCount> heldCounts = new LinkedHashSet<>(0);
+    List<JoinCount> heldCounts = List.of();
 
     JoinCounts(ManagedShardSet shardSet) {
         this.shardSet = shardSet;
@@ -74,16 +76,23 @@ final class JoinCounts {
             member.settings =
                     member.settings.toBuilder().setShardCount(shardCount).build();
         }
-        if (heldCounts.remove(createUndeclaredCount(UNKNOWN_COUNT))
-                || (heldCounts.isEmpty() && shardSet.heldShardCount > 0)) {
-            heldCounts.add(createUndeclaredCount(shardCount));
+        JoinCount unknown = createUndeclaredCount(UNKNOWN_COUNT);
+        if (heldCounts.contains(unknown) || (heldCounts.isEmpty() && shardSet.heldShardCount > 0)) {
+            heldCounts =
+                    heldCounts.stream().filter(count -> !count.equals(unknown)).toList();
+            addHeldCount(createUndeclaredCount(shardCount));
         }
     }
 
     void onShardHeld(ShardMember owner) {
         if (isEnabled()) {
-            heldCounts.add(getJoinCount(owner.settings));
+            addHeldCount(getJoinCount(owner.settings));
         }
+    }
+
+    private void addHeldCount(JoinCount count) {
+        heldCounts =
+                Stream.concat(heldCounts.stream(), Stream.of(count)).distinct().toList();
     }
 
     private static JoinCount getJoinCount(MemberSettings settings) {

@@ -357,7 +357,7 @@ public final class ManagedShardSet extends ShardSet {
     @Override
     public void onHoldEnded(Election election) {
         if (--heldShardCount == 0) {
-            joinCounts.heldCounts.clear();
+            joinCounts.heldCounts = List.of();
         }
         handoffs.markShard(election.shardIndex);
     }

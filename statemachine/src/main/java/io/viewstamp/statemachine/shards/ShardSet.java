@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What shard sets of all feature levels share: one election per shard, and the accounting of their heap. */
 public abstract sealed class ShardSet implements ElectionGroup permits UnmanagedShardSet, ManagedShardSet {
+    /** The heap accounted for a smaller set has no room for a summary, and its scan is as fast as a copy. */
+    private static final int MIN_CACHED_SHARD_COUNT = 8;
+
     public final String name;
     public final ShardSets table;
 
@@ -72,6 +75,9 @@ public abstract sealed class ShardSet implements ElectionGroup permits Unmanaged
 
     /** As {@link #toSummary}, but all calls between two changes share one scan. For reports, not for executing entries. */
     public final ShardSetSummary getSummary() {
+        if (elections.size() < MIN_CACHED_SHARD_COUNT) {
+            return toSummary();
+        }
         if (cachedSummary == null) {
             cachedSummary = toSummary();
         }

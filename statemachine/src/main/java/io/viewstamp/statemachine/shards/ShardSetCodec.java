@@ -111,7 +111,7 @@ final class ShardSetCodec {
         shardSet.assignment.resize(managed.getShardCount());
         shardSet.formerShardCounts.addAll(managed.getFormerShardCountsList());
         shardSet.hashesKeys = managed.getHashesKeys();
-        shardSet.joinCounts.heldCounts.addAll(managed.getHeldCountsList());
+        shardSet.joinCounts.heldCounts = managed.getHeldCountsList();
         shardSet.hasLoads = managed.getHasLoads();
         shardSet.isAbandoned = managed.getAbandoned();
         shardSet.retentionTimer =
