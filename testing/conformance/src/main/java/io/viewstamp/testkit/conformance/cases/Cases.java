@@ -34,6 +34,7 @@ public final class Cases {
             new Case("watch-compaction", WatchCases::checkCompaction),
             new Case("sessions", ElectionCases::checkSessions),
             new Case("elections", ElectionCases::checkElections),
+            new Case("refused-grant-stream", ElectionCases::checkRefusedGrantStream),
             new Case("delayed-renewal", DeadlineCases::checkDelayedRenewal),
             new Case("retried-renewal", DeadlineCases::checkRetriedRenewal),
             new Case("retried-opening", DeadlineCases::checkRetriedOpening),
