@@ -17,6 +17,10 @@ renames succeeds.
 no recovering replica is not recognized. A namespace can therefore be missed if two members are down, the third is wiped, and no
 other node has ever heard of it.
 
+**That limit was a bug,** which a later tester showed on real processes: `backup --all` exited with 0 without a namespace that had an acknowledged write. An empty node cannot know which groups it had, and
+two of them leave a single absent node as the only one that knows. So without the catalog a list is now complete only if every node replies
+(`StaleGossipTest.listWithoutTheCatalogIsIncompleteWhileAnyNodeIsAbsent`). That costs `backup --all` only while a node is absent and a reachable majority of the catalog does not serve.
+
 **Tests.** `StaleGossipTest`, `NamespaceLifecycleTest.everyNodeListsACreationOrDeletionAtOnce`, `AuthorizationTest`,
 `BackupCommandsTest`, `PartialDirectoryTest`.
 

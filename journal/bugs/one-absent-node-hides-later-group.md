@@ -9,6 +9,6 @@
 
 **Still open.** If the survivors know none of the absent nodes, their state is the same as if the move had never happened, so no check can tell.
 
-**Tests.** `CatalogRecoveryTest.obsoleteGroupIsNotReplacedWhileOneOtherNodeIsAbsent` failed before. Its `obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor` is expected to fail.
+**Tests.** `CatalogRecoveryTest.obsoleteGroupIsNotReplacedWhileOneOtherNodeIsAbsent` failed before. Its `obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor` was expected to fail, until [the recovery refused that case](forced-recovery-guesses.md).
 
 **Cost.** After a recovery of the catalog, every dead node outside the group needs `node remove` first. Two setups in `ForcedRecoveryTest` have that step now.

@@ -36,7 +36,7 @@ Its log is the same as that of a backup whose primary acknowledged the write and
 | Always drop | Loses acknowledged writes in the common case, since a backup's commit number lags. |
 | Always keep | Silently applies failed writes. |
 | List the keys in the commands | Shows writes that would fail, and no keys of a range deletion. |
-| **Execute the entries on a copy, list the difference, and let the operator decide** | Chosen (`RecoveryPreviews`, `KeyDifferences`). The default stays "keep". |
+| **Execute the entries on a copy, list the difference, and let the operator decide** | Chosen (`RecoveryPreviews`, `KeyDifferences`). The default stayed "keep" [at first](#refusing-by-default). |
 
 "Uncommitted" means above the highest commit number of *any* reachable replica. The survivor's own can be lower, and dropping from there would lose entries that are known to be committed.
 The decision is bound to the survivor and its two numbers, so it never applies to another log. Revisions and waits for locks still follow the whole log.
@@ -63,3 +63,28 @@ announces it too. A removed node that still runs 0.3.0 deletes its replica as be
 **Cost.** The checkpoint stays on disk. The log stays in memory too, since the WAL rewrites it when it reclaims segments. It is at most about the size of the checkpoint, or 1 MiB, and counts as `memory_bytes`.
 
 An export first reserved the usage that the replica had reported. On real processes, one that was set aside while it loaded reported 57 MB for a state of 96 MB, so it now records the upper bound of an unloaded state.
+
+## Refusing by default
+
+The arguments above show that the survivors cannot tell two histories apart. They do not show that the command must choose. It can refuse both, and let the operator, who knows the nodes and the clients, decide.
+But a refusal of every recovery would teach operators to always pass the option, so it needs evidence for the ordinary cases.
+
+**Uncommitted entries.** A log that a majority has received in one view survives every later view, so none of its writes has failed. In a group of three that is any backup's log, since its primary had it too.
+Other uncommitted entries that change a key or a setting need `--keep-uncommitted` or `--drop-uncommitted`. A restarted primary is refused, because its stored commit number lags.
+
+One case stays open, with a test that is expected to fail. A primary sends an entry before it has stored it. If only one backup gets it, the primary crashes within that time, and that backup is absent from then
+until it is the last survivor, the others can have dropped the entry. Its disk is then the same as after the ordinary loss of a primary. Closing this means either refusing nearly every recovery under load,
+or a sync on the primary before each Prepare, which doubles the disk latency of every write.
+
+**A move to unknown nodes.** It needs a majority of the members and a lost catalog, and the survivor must have missed it.
+
+| Rule for a group of a lost catalog | Result |
+|---|---|
+| Always refuse | Refuses the commonest disaster, two lost disks of three, which always loses the catalog too. |
+| Refuse if the survivor has restarted, or a member is absent | Refused 24 cases of the existing tests, about half of them only because dead members had new names. It also accepts a partition after which the members return empty. |
+| **Refuse unless a survivor has been active since its start, and has seen enough members stop** | Chosen (`ContactHistory`). A node that refuses a connection before it counts as dead has stopped; one that falls silent may have run on. |
+
+A group that has served under the new catalog needs no such evidence. Machines that lose their power fall silent, so their recovery needs `--allow-stale-survivor`.
+The evidence is not a proof: a member that was seen to stop can start again behind a partition that began while it was down.
+
+**Logs that cannot be compared.** If a checkpoint has replaced the entries to compare, and the other log would win, the recovery needs the same option.

@@ -120,7 +120,7 @@ class SurvivingLog(_message.Message):
     def __init__(self, group_id: _Optional[int] = ..., node: _Optional[str] = ..., commit_number: _Optional[int] = ..., op_number: _Optional[int] = ...) -> None: ...
 
 class UncommittedChanges(_message.Message):
-    __slots__ = ("changes", "total_count")
+    __slots__ = ("changes", "total_count", "changes_settings")
     class Change(_message.Message):
         __slots__ = ("key", "is_deletion")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -130,9 +130,11 @@ class UncommittedChanges(_message.Message):
         def __init__(self, key: _Optional[bytes] = ..., is_deletion: bool = ...) -> None: ...
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     TOTAL_COUNT_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_SETTINGS_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedCompositeFieldContainer[UncommittedChanges.Change]
     total_count: int
-    def __init__(self, changes: _Optional[_Iterable[_Union[UncommittedChanges.Change, _Mapping]]] = ..., total_count: _Optional[int] = ...) -> None: ...
+    changes_settings: bool
+    def __init__(self, changes: _Optional[_Iterable[_Union[UncommittedChanges.Change, _Mapping]]] = ..., total_count: _Optional[int] = ..., changes_settings: bool = ...) -> None: ...
 
 class RecoveryPreview(_message.Message):
     __slots__ = ("log", "uncommitted", "absent_members")
@@ -145,12 +147,16 @@ class RecoveryPreview(_message.Message):
     def __init__(self, log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., uncommitted: _Optional[_Union[UncommittedChanges, _Mapping]] = ..., absent_members: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RecoveryChoice(_message.Message):
-    __slots__ = ("expected_log", "drop_uncommitted")
+    __slots__ = ("expected_log", "drop_uncommitted", "keep_uncommitted", "allow_stale_survivor")
     EXPECTED_LOG_FIELD_NUMBER: _ClassVar[int]
     DROP_UNCOMMITTED_FIELD_NUMBER: _ClassVar[int]
+    KEEP_UNCOMMITTED_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_SURVIVOR_FIELD_NUMBER: _ClassVar[int]
     expected_log: SurvivingLog
     drop_uncommitted: bool
-    def __init__(self, expected_log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., drop_uncommitted: bool = ...) -> None: ...
+    keep_uncommitted: bool
+    allow_stale_survivor: bool
+    def __init__(self, expected_log: _Optional[_Union[SurvivingLog, _Mapping]] = ..., drop_uncommitted: bool = ..., keep_uncommitted: bool = ..., allow_stale_survivor: bool = ...) -> None: ...
 
 class ReplicaName(_message.Message):
     __slots__ = ("node", "group_id")
@@ -187,14 +193,16 @@ class ExportReplicaRequest(_message.Message):
     def __init__(self, replica: _Optional[_Union[ReplicaName, _Mapping]] = ..., export_id: _Optional[int] = ..., from_key: _Optional[bytes] = ...) -> None: ...
 
 class ExportedPage(_message.Message):
-    __slots__ = ("keys", "revision", "source")
+    __slots__ = ("keys", "revision", "source", "settings")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     SOURCE_FIELD_NUMBER: _ClassVar[int]
+    SETTINGS_FIELD_NUMBER: _ClassVar[int]
     keys: _lifecycle_pb2.ImportRequest
     revision: int
     source: BackupSource
-    def __init__(self, keys: _Optional[_Union[_lifecycle_pb2.ImportRequest, _Mapping]] = ..., revision: _Optional[int] = ..., source: _Optional[_Union[BackupSource, _Mapping]] = ...) -> None: ...
+    settings: _lifecycle_pb2.NamespaceSettings
+    def __init__(self, keys: _Optional[_Union[_lifecycle_pb2.ImportRequest, _Mapping]] = ..., revision: _Optional[int] = ..., source: _Optional[_Union[BackupSource, _Mapping]] = ..., settings: _Optional[_Union[_lifecycle_pb2.NamespaceSettings, _Mapping]] = ...) -> None: ...
 
 class NamespaceName(_message.Message):
     __slots__ = ("namespace",)

@@ -142,7 +142,8 @@ public interface Admin {
     }
 
     /**
-     * Continues {@code namespace} as a new group from a surviving replica. Acknowledged writes may be lost.
+     * Continues {@code namespace} as a new group from a surviving replica. Acknowledged writes may be lost. Fails with
+     * FAILED_PRECONDITION if that needs a decision, which a {@link #call} with a {@code RecoveryChoice} can state.
      *
      * @param lockWait without it, etcd leases and ephemeral keys are refused until {@link #setLockWait}
      */

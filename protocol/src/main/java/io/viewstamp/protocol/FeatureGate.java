@@ -6,6 +6,12 @@ public final class FeatureGate {
 
     public static int getRequiredLevel(RequestOrBuilder request) {
         Command command = request.getWrite().getCommand();
+        AdminRequest admin = request.getAdmin();
+        if (admin.hasPreviewRecovery()
+                || (admin.hasForceRecovery()
+                        && NamespaceNames.isValid(admin.getForceRecovery().getNamespace()))) {
+            return FeatureLevel.COMPLETE_RECOVERY;
+        }
         if (command.hasExpectedSettingsVersion()) {
             return FeatureLevel.SETTINGS_VERSIONS;
         }

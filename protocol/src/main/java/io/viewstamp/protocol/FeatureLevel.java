@@ -156,6 +156,9 @@ public final class FeatureLevel {
     /** Members of a shard set have different counts only if all have declared that they hash no keys. */
     public static final int SINGLE_JOIN_COUNT = 5;
 
+    /** A node of this level exports and imports all settings in a forced recovery, and refuses one that may be unsafe. */
+    public static final int COMPLETE_RECOVERY = 5;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node of {@code ownLevel} works. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
@@ -71,7 +72,7 @@ public interface GroupService {
         });
     }
 
-    /** As {@link #applyAll}, and returns the difference that this makes to {@link #exportKeys}. */
+    /** As {@link #applyAll}, and returns the difference that this makes to {@link #exportKeys} and {@link #exportSettings}. */
     UncommittedChanges applyAndListChanges(SortedMap<Long, byte[]> commandsByOpNumber);
 
     /** The replica is primary and has executed every entry of earlier views. */
@@ -163,6 +164,9 @@ public interface GroupService {
 
     /** Returns this replica's non-ephemeral keys from {@code fromKey} on, for forced recovery. Empty at the end. */
     List<KeyValue> exportKeys(ByteString fromKey, int maxBytes);
+
+    /** Returns all that a copy of the namespace gets beside its keys: in a backup, an export and a forced recovery. */
+    NamespaceSettings exportSettings();
 
     /** Frees the keys below {@code endKey} of a private copy, which may then only be exported. Returns their heap bytes. */
     long discardKeysBefore(ByteString endKey);

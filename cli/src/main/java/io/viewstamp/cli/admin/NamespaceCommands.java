@@ -347,6 +347,9 @@ public final class NamespaceCommands {
 
         @Override
         protected int run(ViewstampClient client) {
+            if (uncommitted.isDropRequested && uncommitted.isKeepRequested) {
+                throw CommandException.ofUsage("--keep-uncommitted and --drop-uncommitted exclude each other");
+            }
             Admin admin = getLongTimeoutAdmin(client);
             String warning = "Forced recovery of namespace " + name
                     + " may lose acknowledged writes, and ends all its sessions.";

@@ -95,7 +95,7 @@ public final class SetAsideCommands {
 
     @Command(
             name = "export",
-            header = "Write the keys of a set-aside replica to a backup file.",
+            header = "Write the keys and settings of a set-aside replica to a backup file.",
             description = "Includes its uncommitted entries. " + AdminCommand.LONG_TIMEOUT_NOTE)
     static final class Export extends ReplicaCommand {
         @Parameters(index = "2", paramLabel = "FILE", description = "A file that restore accepts.")

@@ -2,12 +2,9 @@ package io.viewstamp.cli.admin;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.viewstamp.cli.command.CommandException;
-import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.Admin;
-import io.viewstamp.client.InvalidArgumentException;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.RecoveryChoice;
@@ -17,27 +14,33 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The options and the prompt with which a forced recovery keeps or drops the survivor's uncommitted entries. */
+/** The options and the prompt with which an operator decides what a forced recovery continues from. */
 final class UncommittedEntries {
     @Option(
             names = "--drop-uncommitted",
             description = "Omit the survivor's entries that are not known to be committed. Some may have been"
-                    + " acknowledged, and others reported as failed. Default: keep them.")
+                    + " acknowledged, and others reported as failed.")
     boolean isDropRequested;
+
+    @Option(
+            names = "--keep-uncommitted",
+            description = "Apply those entries. Default: only if they have reached a majority; otherwise ask, or with"
+                    + " --yes refuse.")
+    boolean isKeepRequested;
+
+    @Option(
+            names = "--allow-stale-survivor",
+            description = "Continue although an intact replica may have a later state than the survivor.")
+    boolean allowsStaleSurvivor;
 
     @Option(names = "--dry-run", description = "Only print the survivor, and the keys that those entries change.")
     boolean isDryRun;
 
     /** {@code namespace} is a valid name. */
     static RecoveryPreview fetchPreview(Admin admin, String namespace) {
-        try {
-            return admin.call(AdminRequest.newBuilder()
-                            .setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace)))
-                    .getRecoveryPreview();
-        } catch (InvalidArgumentException _) {
-            throw new CommandException(
-                    ExitCode.NEGATIVE, "the endpoint or the survivor runs release 0.3.0; upgrade all nodes first");
-        }
+        return admin.call(AdminRequest.newBuilder()
+                        .setPreviewRecovery(NamespaceName.newBuilder().setNamespace(namespace)))
+                .getRecoveryPreview();
     }
 
     static List<String> describePreview(RecoveryPreview preview) {
@@ -45,7 +48,8 @@ final class UncommittedEntries {
         UncommittedChanges uncommitted = preview.getUncommitted();
         String survivor = preview.getLog().getNode();
         if (survivor.isEmpty()) {
-            lines.add("No member has data.");
+            lines.add("No member has data. The quota, limits and other settings return to those of the namespace's"
+                    + " creation or last restore, or to their defaults if the catalog was lost too.");
         } else if (uncommitted.getTotalCount() == 0) {
             lines.add("The survivor is " + survivor + ". It has no uncommitted entry that changes a key.");
         } else {
@@ -59,6 +63,9 @@ final class UncommittedEntries {
                 lines.add("  and " + (uncommitted.getTotalCount() - uncommitted.getChangesCount()) + " more");
             }
         }
+        if (uncommitted.getChangesSettings()) {
+            lines.add("Its uncommitted entries change settings of the namespace or of a shard set.");
+        }
         if (preview.getAbsentMembersCount() > 0) {
             lines.add("Start the absent members " + String.join(", ", preview.getAbsentMembersList())
                     + " again only one at a time, and while they can reach this cluster.");
@@ -69,7 +76,8 @@ final class UncommittedEntries {
     static void putPreview(ObjectNode result, RecoveryPreview preview) {
         String survivor = preview.getLog().getNode();
         result.put("survivor", survivor.isEmpty() ? null : survivor)
-                .put("changed_key_count", preview.getUncommitted().getTotalCount());
+                .put("changed_key_count", preview.getUncommitted().getTotalCount())
+                .put("changes_settings", preview.getUncommitted().getChangesSettings());
         ArrayNode changes = result.putArray("changed_keys");
         preview.getUncommitted()
                 .getChangesList()
@@ -82,12 +90,18 @@ final class UncommittedEntries {
     RecoveryChoice confirmChoice(
             Terminal terminal, Confirmation confirmation, String warning, RecoveryPreview preview) {
         describePreview(preview).forEach(terminal.error()::println);
-        RecoveryChoice.Builder choice = RecoveryChoice.newBuilder().setDropUncommitted(isDropRequested);
+        RecoveryChoice.Builder choice = RecoveryChoice.newBuilder()
+                .setDropUncommitted(isDropRequested)
+                .setKeepUncommitted(isKeepRequested)
+                .setAllowStaleSurvivor(allowsStaleSurvivor);
         if (confirmation.confirmed && !isDropRequested) {
             // Nobody has decided on the basis of this log.
             return choice.build();
         }
-        if (isDropRequested || preview.getUncommitted().getTotalCount() == 0) {
+        UncommittedChanges uncommitted = preview.getUncommitted();
+        if (isDropRequested
+                || isKeepRequested
+                || (uncommitted.getTotalCount() == 0 && !uncommitted.getChangesSettings())) {
             confirmation.require(terminal, warning);
         } else {
             String answer = Confirmation.readAnswer(

@@ -39,6 +39,7 @@ final class CallHandler {
     private final GroupSuspensions suspensions;
     private final KeyExporter exporter;
     private final SetAsideReplicas setAsideReplicas;
+    private final ContactHistory contacts;
 
     CallHandler(
             ControlContext context,
@@ -46,7 +47,9 @@ final class CallHandler {
             CatalogAcceptor acceptor,
             GroupStarter starter,
             CatalogHost catalogHost,
-            GroupSuspensions suspensions) {
+            GroupSuspensions suspensions,
+            ContactHistory contacts) {
+        this.contacts = contacts;
         this.suspensions = suspensions;
         this.context = context;
         this.dataPlane = dataPlane;
@@ -95,7 +98,10 @@ final class CallHandler {
                         .thenApply(reply::setExportedPage);
             case DELETE_SET_ASIDE_GROUP_ID ->
                 setAsideReplicas.deleteReplica(call.getDeleteSetAsideGroupId()).thenApply(reply::setDone);
-            case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
+            case EXPORT_KEYS ->
+                exporter.exportPage(call.getExportKeys())
+                        .thenApply(page -> (page.hasSettings() ? reply.setSettings(page.getSettings()) : reply)
+                                .setKeys(page.getKeys()));
             case DESCRIBE_GROUP_ID ->
                 exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);
             case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
@@ -154,6 +160,7 @@ final class CallHandler {
         reply.getReplicasBuilderList()
                 .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId()))
                         .setConfirmationOverdue(suspensions.isConfirmationOverdue(replica.getGroupId())));
+        contacts.addTo(reply);
         return reply;
     }
 }

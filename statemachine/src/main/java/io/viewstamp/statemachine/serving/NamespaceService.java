@@ -6,6 +6,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.TxnOperations;
@@ -440,10 +441,18 @@ public final class NamespaceService implements GroupService {
     @Override
     public UncommittedChanges applyAndListChanges(SortedMap<Long, byte[]> commandsByOpNumber) {
         KeyTree previous = state.keys.takeSnapshot();
+        NamespaceSettings previousSettings = exportSettings();
         applyAll(commandsByOpNumber);
         UncommittedChanges changes = KeyDifferences.listChanges(previous, state.keys.tree);
         state.keys.releaseSnapshot(previous);
-        return changes;
+        return changes.toBuilder()
+                .setChangesSettings(!exportSettings().equals(previousSettings))
+                .build();
+    }
+
+    @Override
+    public NamespaceSettings exportSettings() {
+        return Reads.exportSettings(state);
     }
 
     @Override

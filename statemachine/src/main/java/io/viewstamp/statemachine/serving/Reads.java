@@ -284,11 +284,7 @@ final class Reads {
                 response.setListShardSets(ListShardSetsResponse.newBuilder()
                         .setRevision(revision)
                         .addAllShardSets(state.shardSets.getSummaries()));
-            case GET_SETTINGS ->
-                response.setGetSettings(NamespaceSettings.newBuilder()
-                        .setQuotaBytes(state.quotaBytes)
-                        .setConfiguration(state.configuration)
-                        .addAllShardSets(StoredShardSets.exportSets(state.shardSets)));
+            case GET_SETTINGS -> response.setGetSettings(exportSettings(state));
             case LIST_ELECTIONS ->
                 response.setListElections(
                         state.elections.listElections(request.getListElections().getAfterElection(), revision));
@@ -296,6 +292,14 @@ final class Reads {
                 response.setListSessions(SessionLister.listSessions(state, request.getListSessions()));
             default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " is not a read");
         };
+    }
+
+    static NamespaceSettings exportSettings(NamespaceState state) {
+        return NamespaceSettings.newBuilder()
+                .setQuotaBytes(state.quotaBytes)
+                .setConfiguration(state.configuration)
+                .addAllShardSets(StoredShardSets.exportSets(state.shardSets))
+                .build();
     }
 
     private ShardSetInfo describeShardSet(GetShardSetRequest request, long revision) {

@@ -199,6 +199,10 @@ abstract class AnyNodeCall {
             lastRefusal = failure;
             long delayNanos = Durations.fromUnsignedMillis(failure.getRetryDelayMillis());
             retry(failure, Math.max(delayNanos, RETRY_DELAY_NANOS.initialDelay()), nowNanos);
+        } else if (failure.getCode() == FailureCode.UNSUPPORTED
+                && (attemptCount < addresses.size() || lastRefusal != null)) {
+            // Another node may be upgraded.
+            retry(failure, 0, nowNanos);
         } else {
             handleResponse(response, nowNanos);
         }

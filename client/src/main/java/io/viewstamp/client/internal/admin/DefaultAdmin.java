@@ -48,8 +48,8 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetLockWaitRequest;
 import io.viewstamp.protocol.SetQuotaRequest;
+import io.viewstamp.protocol.SettingsImports;
 import io.viewstamp.protocol.StatusRequest;
-import io.viewstamp.protocol.StoredShardSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -250,9 +250,7 @@ public final class DefaultAdmin implements Admin {
         Namespace namespace = getNamespace(name);
         NamespaceInfo info = namespace.getInfo();
         if (info.getFeatureLevel() < FeatureLevel.STORED_SETTINGS) {
-            return NamespaceSettings.newBuilder()
-                    .setQuotaBytes(info.getQuotaBytes())
-                    .build();
+            return LegacySettings.readSettings(namespace, info);
         }
         Request request =
                 Request.newBuilder().setGetSettings(Empty.getDefaultInstance()).build();
@@ -277,8 +275,13 @@ public final class DefaultAdmin implements Admin {
                 .setExportId(ThreadLocalRandom.current().nextLong());
         ExportedPage page =
                 call(AdminRequest.newBuilder().setExportReplica(request)).getExportedPage();
-        BackupFile.Writer writer = new BackupFile.Writer(
-                output, page.getRevision(), page.getSource(), NamespaceSettings.getDefaultInstance());
+        if (!page.hasSettings()) {
+            throw ViewstampException.of(
+                    FailureCode.FAILED_PRECONDITION,
+                    "node " + node + " cannot export the settings of a namespace; restart it with this release");
+        }
+        BackupFile.Writer writer =
+                new BackupFile.Writer(output, page.getRevision(), page.getSource(), page.getSettings());
         while (page.getKeys().getKeyValuesCount() > 0) {
             for (KeyValue keyValue : page.getKeys().getKeyValuesList()) {
                 writer.writeKeyValue(keyValue);
@@ -325,9 +328,7 @@ public final class DefaultAdmin implements Admin {
                         .setNamespace(name)
                         .setReplicaCount(replicaCount)
                         .setQuotaBytes(chooseQuotaBytes(verified))
-                        // The chosen nodes belong to the backup's cluster.
-                        .setConfiguration(verified.settings().getConfiguration().toBuilder()
-                                .clearChosenNodes())
+                        .setConfiguration(chooseConfiguration(verified))
                         .setRestore(true)
                         .setRestoredKeyCount(total.keyCount())
                         .setRestoredBytes(total.byteCount())
@@ -348,6 +349,14 @@ public final class DefaultAdmin implements Admin {
             throw e;
         }
         return total;
+    }
+
+    /** The chosen nodes belong to the backup's cluster. */
+    private NamespaceConfiguration chooseConfiguration(BackupFile.Summary backup) {
+        NamespaceConfiguration configuration = backup.settings().getConfiguration();
+        return configuration.hasChosenNodes() && backup.source().getClusterId() != getClusterId()
+                ? configuration.toBuilder().clearChosenNodes().build()
+                : configuration;
     }
 
     /** Returns 0 for the default. A backup without a quota that nearly fills the default gets a margin for overhead and growth. */
@@ -387,17 +396,7 @@ public final class DefaultAdmin implements Admin {
             throw new IOException(
                     "backup file " + file + " changed during the restore: " + total + " became " + imported.total());
         }
-        for (StoredShardSet shardSet : imported.settings().getShardSetsList()) {
-            StoredShardSet definition = shardSet.toBuilder().clearWorkers().build();
-            List<StoredShardSet> parts = shardSet.getWorkersCount() == 0
-                    ? List.of(definition)
-                    : shardSet.getWorkersList().stream()
-                            .map(worker ->
-                                    definition.toBuilder().addWorkers(worker).build())
-                            .toList();
-            parts.forEach(part -> importBlock(
-                    name, groupId, ImportRequest.newBuilder().setShardSet(part).build()));
-        }
+        SettingsImports.createRequests(imported.settings()).forEach(part -> importBlock(name, groupId, part));
         return imported;
     }
 

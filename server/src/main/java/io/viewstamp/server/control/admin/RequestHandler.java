@@ -446,6 +446,7 @@ public final class RequestHandler {
         Arguments.checkNamespace(namespace);
         return catalogRecovery
                 .recoverIfLost(deadlineNanos)
+                .thenCompose(_ -> CatalogHandover.ensureUpgradedPrimary(context, placementCommands, deadlineNanos))
                 .thenCompose(_ -> runOnName(
                         request,
                         namespace,

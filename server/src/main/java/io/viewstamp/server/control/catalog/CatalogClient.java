@@ -211,6 +211,11 @@ public final class CatalogClient {
                 OutdatedNodes.requireLockWaitSupport(
                         context, outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
             }
+            if (request.hasForceRecovery() && !OutdatedNodes.supportsCompleteRecovery(context, primary)) {
+                // The client repeats the request, which then moves that role.
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE, "the catalog's primary " + primary + " runs an earlier release");
+            }
         }
 
         private CompletableFuture<Reply> sendRequest(String node) {

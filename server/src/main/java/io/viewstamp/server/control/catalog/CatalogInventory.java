@@ -17,6 +17,7 @@ import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
+import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
@@ -43,6 +44,10 @@ final class CatalogInventory {
     private final NamespaceLifecycle lifecycle;
     private final Consumer<String> deletionFinisher;
     private final Set<String> repliedNodes = new HashSet<>();
+
+    /** The groups of earlier catalogs that have served under this one, which therefore knows their later moves. */
+    private final Set<Long> servedGroupIds = new HashSet<>();
+
     private CompletableFuture<ClusterStatusQuery> collection = completedFuture(new ClusterStatusQuery());
     private boolean complete;
 
@@ -123,6 +128,33 @@ final class CatalogInventory {
         }
     }
 
+    /**
+     * Returns why {@code group} may have moved to nodes that joined unseen by every survivor, or an empty string. Only the lost catalog
+     * and the group's other members would have known of them.
+     */
+    String explainPossibleMove(GroupDescriptor group, ClusterStatusQuery survey) {
+        if (!store.isInherited(group.groupId()) || servedGroupIds.contains(group.groupId())) {
+            return "";
+        }
+        boolean hasWitness = survey.getReplies().values().stream().anyMatch(reply -> isWitness(reply, group));
+        return hasWitness
+                ? ""
+                : "namespace " + group.namespace() + " may have moved to nodes other than " + context.getNodeNames()
+                        + " before the catalog was lost, because no member has seen the others stop; start any such node";
+    }
+
+    /** Returns true if the node has an active replica, and has not been cut off from a majority, which a move needs. */
+    private static boolean isWitness(SurveyReply reply, GroupDescriptor group) {
+        long silentCount = group.members().stream()
+                .filter(reply.getSilentNodesList()::contains)
+                .count();
+        return 2 * silentCount < group.members().size()
+                && reply.getReplicasList().stream()
+                        .anyMatch(replica -> replica.getGroupId() == group.groupId()
+                                && replica.getOpNumber() > 0
+                                && !replica.getIsInactiveSinceStart());
+    }
+
     /** Does what is possible now, and fails while anything may be left to do. */
     CompletableFuture<Void> finishInheritedWorkflows() {
         return collectGroups()
@@ -201,6 +233,7 @@ final class CatalogInventory {
                 .filter(replica -> replica.getServing() && !replica.getLoading())
                 .map(ReplicaState::getInfo)
                 .findFirst();
+        info.ifPresent(_ -> servedGroupIds.add(groupId));
         return info.isPresent() && info.get().getLifecycle() == Lifecycle.CREATED
                 ? activateGroup(group, info.get()).thenApply(_ -> true)
                 : completedFuture(info.isPresent());
@@ -249,8 +282,7 @@ final class CatalogInventory {
                         Command.newBuilder()
                                 .setActivate(NamespaceLifecycle.createActivation(
                                                 group.namespace(), group.groupId(), Waits.afterUnsealedGroup(0))
-                                        .setStartRevision(lifecycle.computeStartRevision(
-                                                entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN))
+                                        .setStartRevision(lifecycle.computeStartRevision(entry, info.getRevision()))
                                         .setQuotaBytes(
                                                 Math.max(Limits.DEFAULT_QUOTA_BYTES, 2 * info.getStoredBytes())))));
     }

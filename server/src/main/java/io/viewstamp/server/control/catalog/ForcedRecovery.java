@@ -2,19 +2,25 @@ package io.viewstamp.server.control.catalog;
 
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.PlacementConstraints;
+import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.protocol.RecoveryChoice;
+import io.viewstamp.protocol.SettingsImports;
 import io.viewstamp.protocol.SurvivingLog;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.catalog.SuccessorWaits.Waits;
+import io.viewstamp.server.control.catalog.SurvivingLogs.Ranking;
 import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
@@ -23,12 +29,14 @@ import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ExportKeys;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a namespace's group that cannot recover with a new group, filled with the keys of the best surviving
+ * Replaces a namespace's group that cannot recover with a new group, filled with the keys and settings of the best surviving
  * replica. The new group id keeps a returning member of the old group from mixing its log with the new one.
  */
 final class ForcedRecovery {
@@ -49,9 +57,6 @@ final class ForcedRecovery {
 
     private static final long PAGE_TIMEOUT_MILLIS = 20_000;
 
-    /** Keeps new revisions above the lost ones even if the wall clock is behind the old group's revisions. */
-    static final long LOST_REVISION_MARGIN = 1_000_000;
-
     private final ControlContext context;
     private final NamespaceLifecycle lifecycle;
     private final GroupStarter starter;
@@ -60,6 +65,7 @@ final class ForcedRecovery {
     /**
      * @param commitNumber the highest of any replica, all of whose committed entries this log contains
      * @param info describes the part of the log that this replica has executed
+     * @param uncomparedNodes see {@link SurvivingLogs.Ranking}
      */
     private record Survivor(
             String node,
@@ -68,7 +74,8 @@ final class ForcedRecovery {
             long commitNumber,
             long opNumber,
             NamespaceInfo info,
-            long copyBytes) {
+            long copyBytes,
+            List<String> uncomparedNodes) {
         /** The size is an estimate, and a lock wait has a timer. Both can change without any write. */
         Survivor clearUnreplicatedValues() {
             return new Survivor(
@@ -78,7 +85,8 @@ final class ForcedRecovery {
                     commitNumber,
                     opNumber,
                     info.toBuilder().clearLockWait().build(),
-                    0);
+                    0,
+                    uncomparedNodes);
         }
     }
 
@@ -147,52 +155,85 @@ final class ForcedRecovery {
                     // A stalled member could not store the fence.
                     survey.requireNoStall(oldGroup.members());
                     return findSurvivor(context, oldGroup, survey)
-                            .thenCompose(survivor -> describeSurvivor(survivor, survey.getReplicas(oldGroup.groupId()))
+                            .thenCompose(survivor -> checkSurvivor(
+                                            oldGroup, survey, survivor, request.getRecoveryChoice())
+                                    .thenCompose(
+                                            _ -> describeSurvivor(survivor, survey.getReplicas(oldGroup.groupId())))
                                     .thenApply(info -> new Source(survivor, info)));
                 })
-                .thenCompose(source -> {
-                    Optional<Survivor> survivor = source.survivor();
-                    RecoveryPreviews.checkChoice(
-                            context, request.getRecoveryChoice(), describePosition(oldGroup, survivor));
-                    NamespaceInfo info = source.info();
-                    long quotaBytes = info.getQuotaBytes() > 0
-                            ? info.getQuotaBytes()
-                            : entry.record().getActive().getActivation().getQuotaBytes();
-                    NamespaceConfiguration configuration = info.getQuotaBytes() > 0
-                            ? info.getConfiguration()
-                            : entry.record().getActive().getActivation().getConfiguration();
-                    if (!Configurations.isEmpty(configuration)) {
-                        OutdatedNodes.requireConfigurationSupport(context);
-                    }
-                    PlacementConstraints constraints = Constraints.toConstraints(configuration);
-                    Waits waits = SuccessorWaits.computeAfterLoss(entry, info).applyStatement(request);
+                .thenCompose(source -> replaceGroup(entry, request, oldGroup, source));
+    }
+
+    private CompletableFuture<Empty> checkSurvivor(
+            GroupDescriptor group, ClusterStatusQuery survey, Optional<Survivor> survivor, RecoveryChoice choice) {
+        SurvivingLog log = describePosition(group, survivor);
+        RecoveryPreviews.checkChoice(context, choice, log);
+        RecoveryChecks.checkStaleSurvivor(choice, inventory.explainPossibleMove(group, survey));
+        survivor.ifPresent(found -> {
+            RecoveryChecks.checkStaleSurvivor(
+                    choice,
+                    found.uncomparedNodes().isEmpty()
+                            ? ""
+                            : "the logs of " + found.uncomparedNodes() + " may continue that of the survivor "
+                                    + found.node() + ", but cannot be compared with it; to continue from them, stop "
+                                    + found.node());
+            RecoveryChecks.checkExportable(context, found.node(), found.info());
+        });
+        return RecoveryChecks.checkUncommittedEntries(context, choice, log, survey.getReplicas(group.groupId()));
+    }
+
+    private CompletableFuture<Entry> replaceGroup(
+            Entry entry, AdminRequest request, GroupDescriptor oldGroup, Source source) {
+        Optional<Survivor> survivor = source.survivor();
+        NamespaceInfo info = source.info();
+        // A replica has a quota from its activation on.
+        ActivateRequest activation = entry.record().getActive().getActivation();
+        long quotaBytes = info.getQuotaBytes() > 0 ? info.getQuotaBytes() : activation.getQuotaBytes();
+        NamespaceConfiguration configuration =
+                info.getQuotaBytes() > 0 ? info.getConfiguration() : activation.getConfiguration();
+        if (!Configurations.isEmpty(configuration)) {
+            OutdatedNodes.requireConfigurationSupport(context);
+        }
+        PlacementConstraints constraints = Constraints.toConstraints(configuration);
+        Waits waits = SuccessorWaits.computeAfterLoss(entry, info).applyStatement(request);
+        return lifecycle
+                .startPendingGroup(
+                        entry,
+                        chooseMembers(oldGroup, survivor, constraints),
+                        request.getRequestToken(),
+                        quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes,
+                        configuration)
+                .thenCompose(started -> {
+                    CompletableFuture<Entry> copied =
+                            copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started);
                     return lifecycle
-                            .startPendingGroup(
-                                    entry,
-                                    starter.chooseMembers(
-                                            entry.namespace(),
-                                            starter.getReplacementSize(oldGroup, constraints),
-                                            survivor.map(Survivor::copyBytes).orElse(0L),
-                                            constraints),
-                                    requestToken,
-                                    quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes,
-                                    configuration)
-                            .thenCompose(started -> lifecycle.abortOnFailure(
-                                    started, copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started)))
-                            .thenCompose(filled -> {
-                                LOG.warn(
-                                        "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
-                                        oldGroup.groupId(),
-                                        entry.namespace(),
-                                        survivor.map(Survivor::node).orElse("no replica"),
-                                        info.getRevision());
-                                return lifecycle.commitActive(
-                                        filled,
-                                        lifecycle.computeStartRevision(
-                                                filled, info.getRevision() + LOST_REVISION_MARGIN),
-                                        waits);
-                            });
+                            .abortOnFailure(started, copied.thenApply(_ -> Empty.getDefaultInstance()))
+                            .thenCompose(_ -> copied);
+                })
+                .thenCompose(filled -> {
+                    LOG.warn(
+                            "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
+                            oldGroup.groupId(),
+                            entry.namespace(),
+                            survivor.map(Survivor::node).orElse("no replica"),
+                            info.getRevision());
+                    return lifecycle.commitActive(
+                            filled, lifecycle.computeStartRevision(filled, info.getRevision()), waits);
                 });
+    }
+
+    /** A shortage of nodes needs an operator, and retries would end in a timeout that hides its reason. */
+    private List<String> chooseMembers(
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, PlacementConstraints constraints) {
+        try {
+            return starter.chooseMembers(
+                    oldGroup.namespace(),
+                    starter.getReplacementSize(oldGroup, constraints),
+                    survivor.map(Survivor::copyBytes).orElse(0L),
+                    constraints);
+        } catch (ControlException e) {
+            throw e.explainIfRetryable(FailureCode.FAILED_PRECONDITION, "start further nodes, and repeat the command");
+        }
     }
 
     static CompletableFuture<SurvivingLog> findSurvivingLog(
@@ -214,7 +255,7 @@ final class ForcedRecovery {
         checkNoPrimary(group, survey);
         return checkAbsentMembers(context, group, survey)
                 .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
-                .thenApply(rankedNodes -> selectSurvivor(context, group, survey, rankedNodes));
+                .thenApply(ranking -> selectSurvivor(context, group, survey, ranking));
     }
 
     private CompletableFuture<NamespaceInfo> describeSurvivor(
@@ -244,11 +285,15 @@ final class ForcedRecovery {
 
     /** Fails unless {@code survey} describes the state of a survivor, or it is certain that there is none. */
     static void checkSurvivorsKnown(ControlContext context, GroupDescriptor group, ClusterStatusQuery survey) {
-        var _ = selectSurvivor(context, group, survey, SurvivingLogs.rankNodes(survey.getReplicas(group.groupId())));
+        var _ = selectSurvivor(
+                context,
+                group,
+                survey,
+                new Ranking(SurvivingLogs.rankNodes(survey.getReplicas(group.groupId())), List.of()));
     }
 
     private static Optional<Survivor> selectSurvivor(
-            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey, List<String> rankedNodes) {
+            ControlContext context, GroupDescriptor group, ClusterStatusQuery survey, Ranking ranking) {
         Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
         for (String node : group.members()) {
             // An empty member reports a recovering replica, so this one may have a log that it cannot start.
@@ -260,7 +305,7 @@ final class ForcedRecovery {
             }
         }
         List<Survivor> survivors = new ArrayList<>();
-        for (String node : rankedNodes) {
+        for (String node : ranking.nodes()) {
             ReplicaState replica = Objects.requireNonNull(replicas.get(node));
             if (replica.getLoading()) {
                 throw new ControlException(
@@ -277,7 +322,8 @@ final class ForcedRecovery {
                             .orElseThrow(),
                     replica.getOpNumber(),
                     replica.getInfo(),
-                    replica.getCopyBytes()));
+                    replica.getCopyBytes(),
+                    ranking.uncomparedNodes()));
         }
         List<String> unresponsiveMembers = group.members().stream()
                 .filter(node ->
@@ -292,8 +338,11 @@ final class ForcedRecovery {
         return survivors.stream().findFirst();
     }
 
-    /** Copies the keys, fences the old group, and checks that it has not advanced meanwhile. */
-    private CompletableFuture<Empty> copySurvivor(
+    /**
+     * Copies the keys and settings, fences the old group, and checks that it has not advanced meanwhile. Returns {@code started} with
+     * the settings of the activation.
+     */
+    private CompletableFuture<Entry> copySurvivor(
             GroupDescriptor oldGroup, Optional<Survivor> survivor, RecoveryChoice choice, Entry started) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
@@ -303,9 +352,32 @@ final class ForcedRecovery {
             survivor.ifPresent(source -> export.setLastOpNumber(source.commitNumber()));
         }
         return survivor.map(source -> copyKeys(source.node(), export, target))
-                .orElseGet(Futures::completeEmpty)
-                .thenCompose(_ -> lifecycle.awaitLockWaitSupport(started))
-                .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
+                .orElseGet(() -> CompletableFuture.completedFuture(NamespaceSettings.getDefaultInstance()))
+                .thenCompose(settings -> {
+                    Entry configured = applySettings(started, settings);
+                    return lifecycle
+                            .awaitLockWaitSupport(configured)
+                            .thenCompose(_ -> importAll(
+                                    SettingsImports.createRequests(settings).iterator(), target))
+                            .thenCompose(_ -> endGroup(oldGroup, survivor, pending.getGroupId()))
+                            .thenApply(_ -> configured);
+                });
+    }
+
+    /** The exported settings lack the dropped entries, which the survivor's info includes. */
+    private static Entry applySettings(Entry started, NamespaceSettings settings) {
+        if (settings.getQuotaBytes() == 0) {
+            return started;
+        }
+        NamespaceRecord.Builder record = started.record().toBuilder();
+        record.getPendingBuilder()
+                .setQuotaBytes(settings.getQuotaBytes())
+                .setConfiguration(settings.getConfiguration());
+        return new Entry(started.namespace(), record.build(), started.revision());
+    }
+
+    private CompletableFuture<Empty> endGroup(GroupDescriptor oldGroup, Optional<Survivor> survivor, long successorId) {
+        return fenceGroup(oldGroup, survivor, successorId)
                 .thenCompose(_ -> ClusterStatusQuery.collect(context, List.of(oldGroup.groupId())))
                 .thenCompose(survey -> findSurvivor(context, oldGroup, survey))
                 .thenApply(latest -> {
@@ -330,18 +402,32 @@ final class ForcedRecovery {
         });
     }
 
-    private CompletableFuture<Empty> copyKeys(String source, ExportKeys.Builder export, GroupClient target) {
+    /** Returns the settings that accompany the first page. */
+    private CompletableFuture<NamespaceSettings> copyKeys(
+            String source, ExportKeys.Builder export, GroupClient target) {
         return context.rpc()
                 .call(source, Call.newBuilder().setExportKeys(export), PAGE_TIMEOUT_MILLIS)
                 .thenCompose(reply -> {
+                    NamespaceSettings settings = reply.getSettings();
                     List<KeyValue> page = reply.getKeys().getKeyValuesList();
                     if (page.isEmpty()) {
-                        return Futures.completeEmpty();
+                        return CompletableFuture.completedFuture(settings);
                     }
-                    long deadlineNanos = context.scheduler().computeDeadline(PAGE_TIMEOUT_MILLIS);
-                    return target.write(Command.newBuilder().setImportKeys(reply.getKeys()), deadlineNanos)
-                            .thenCompose(
-                                    _ -> copyKeys(source, export.setFromKey(CatalogStore.getNextKey(page)), target));
+                    export.setFromKey(CatalogStore.getNextKey(page));
+                    return importPart(reply.getKeys(), target)
+                            .thenCompose(_ -> copyKeys(source, export, target))
+                            .thenApply(_ -> settings);
                 });
+    }
+
+    private CompletableFuture<Empty> importAll(Iterator<ImportRequest> parts, GroupClient target) {
+        return parts.hasNext()
+                ? importPart(parts.next(), target).thenCompose(_ -> importAll(parts, target))
+                : Futures.completeEmpty();
+    }
+
+    private CompletableFuture<CommandResult> importPart(ImportRequest part, GroupClient target) {
+        return target.write(
+                Command.newBuilder().setImportKeys(part), context.scheduler().computeDeadline(PAGE_TIMEOUT_MILLIS));
     }
 }

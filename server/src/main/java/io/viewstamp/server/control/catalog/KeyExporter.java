@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Serves the keys of a local replica to a forced recovery or an operator, page by page from one private copy of its state. */
+/** Serves the keys and settings of a local replica to a forced recovery or an operator, page by page from one private copy of its state. */
 public final class KeyExporter {
     private static final int PAGE_BYTES = 256 * 1024;
     private static final int MAX_EXPORTS = 4;
@@ -57,8 +57,8 @@ public final class KeyExporter {
     }
 
     /** Returns the page that begins at {@code from_key}. The first request takes the copy, and an empty page ends it. */
-    public CompletableFuture<ImportRequest> exportPage(ExportKeys request) {
-        return readPage(request, 0).thenApply(ExportedPage::getKeys);
+    public CompletableFuture<ExportedPage> exportPage(ExportKeys request) {
+        return readPage(request, 0);
     }
 
     /** As {@link #exportPage}, for an operator's backup of {@code replica}. */
@@ -103,8 +103,11 @@ public final class KeyExporter {
                 releaseExport(targetId);
             }
             NamespaceInfo info = copy.getInfo();
-            return ExportedPage.newBuilder()
-                    .setKeys(ImportRequest.newBuilder().addAllKeyValues(page))
+            ExportedPage.Builder exported = ExportedPage.newBuilder();
+            if (request.getFromKey().isEmpty()) {
+                exported.setSettings(copy.exportSettings());
+            }
+            return exported.setKeys(ImportRequest.newBuilder().addAllKeyValues(page))
                     .setRevision(info.getRevision())
                     .setSource(BackupSource.newBuilder().setLongestTtlMillis(info.getLongestTtlMillis()))
                     .build();

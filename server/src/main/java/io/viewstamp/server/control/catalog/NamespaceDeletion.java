@@ -322,7 +322,7 @@ final class NamespaceDeletion {
     private GroupEnd estimateEnd(Entry entry, GroupDescriptor group, ClusterStatusQuery survey) {
         NamespaceInfo info = describeSurvivors(group, survey);
         return new GroupEnd(
-                lifecycle.computeStartRevision(entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN),
+                lifecycle.computeStartRevision(entry, info.getRevision()),
                 SuccessorWaits.computeAfterLoss(entry, info),
                 false);
     }

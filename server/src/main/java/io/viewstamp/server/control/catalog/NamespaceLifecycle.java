@@ -52,6 +52,12 @@ final class NamespaceLifecycle {
     /** About the heap that a key takes beyond its own bytes and those of its value. */
     private static final long KEY_OVERHEAD_BYTES = 100;
 
+    /** Covers a wall clock that has been set back to just after the start of the earlier group. */
+    private static final long LOST_REVISION_MARGIN = 1_000_000;
+
+    /** Exceeds the revisions that a group can have used unseen: those of 11 days at 100,000 a second. */
+    private static final long MAX_LOST_REVISION_COUNT = 100_000_000_000L;
+
     private final ControlContext context;
     private final CatalogStore store;
     private final GroupStarter starter;
@@ -280,12 +286,19 @@ final class NamespaceLifecycle {
         });
     }
 
-    /** Returns a revision above all that the name has had, provided that the wall clock has not been set back. */
+    /**
+     * Returns a revision above all that the name has had. A correct wall clock in microseconds exceeds them all, also those that nothing
+     * records. A clock behind a known revision bounds nothing, so a bound on the number of lost revisions takes its place.
+     */
     long computeStartRevision(Entry entry, long knownRevision) {
         NamespaceRecord record = entry.record();
         long recordedRevision = Math.max(
                 record.getSealedRevision(), record.getActive().getActivation().getStartRevision());
-        return Math.max(context.scheduler().getWallClockMicros(), Math.max(knownRevision, recordedRevision) + 1);
+        long highestRevision = Math.max(knownRevision, recordedRevision);
+        long clockMicros = context.scheduler().getWallClockMicros();
+        return clockMicros > highestRevision
+                ? Math.max(clockMicros, highestRevision + LOST_REVISION_MARGIN + 1)
+                : highestRevision + MAX_LOST_REVISION_COUNT;
     }
 
     /**

@@ -8,11 +8,13 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.protocol.RecoveryPreview;
 import io.viewstamp.protocol.SurvivingLog;
+import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.status.ClusterStatusQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,10 +50,14 @@ public final class RecoveryPreviews {
         if (log.getOpNumber() <= log.getCommitNumber()) {
             return completedFuture(preview.build());
         }
+        return listChanges(context, log)
+                .thenApply(changes -> preview.setUncommitted(changes).build());
+    }
+
+    static CompletableFuture<UncommittedChanges> listChanges(ControlContext context, SurvivingLog log) {
         return context.rpc()
                 .call(log.getNode(), Call.newBuilder().setListUncommittedChanges(log), COPY_TIMEOUT_MILLIS)
-                .thenApply(reply ->
-                        preview.setUncommitted(reply.getUncommittedChanges()).build());
+                .thenApply(Reply::getUncommittedChanges);
     }
 
     /** Fails unless the recovery continues from the log that the operator has seen. */

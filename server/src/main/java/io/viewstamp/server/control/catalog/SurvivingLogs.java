@@ -16,7 +16,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Ranks the logs of a group that has lost its quorum. See journal/decisions/forced-recovery.md. */
@@ -27,13 +29,30 @@ final class SurvivingLogs {
 
     private static final long COPY_TIMEOUT_MILLIS = 20_000;
 
+    /**
+     * @param nodes those whose log is not empty and provably contains every entry that any replica has executed. The first one's log
+     *     would win a view change among them.
+     * @param uncomparedNodes those whose log would win instead if it contained those entries, which is unknown
+     */
+    record Ranking(List<String> nodes, List<String> uncomparedNodes) {}
+
+    interface DigestSource {
+        CompletableFuture<DigestLogReply> requestDigest(String node, DigestLog.Builder range);
+    }
+
+    private enum Comparison {
+        EQUAL,
+        DIFFERENT,
+        UNKNOWN
+    }
+
     private SurvivingLogs() {}
 
-    /**
-     * Returns the nodes whose log is not empty and provably contains every entry that any of {@code replicasByNode} has
-     * executed. The first one's log would win a view change among them.
-     */
-    static CompletableFuture<List<String>> rankNodes(NodeRpc rpc, Map<String, ReplicaState> replicasByNode) {
+    static CompletableFuture<Ranking> rankNodes(NodeRpc rpc, Map<String, ReplicaState> replicasByNode) {
+        return rankNodes((node, range) -> requestDigest(rpc, node, range), replicasByNode);
+    }
+
+    static CompletableFuture<Ranking> rankNodes(DigestSource digests, Map<String, ReplicaState> replicasByNode) {
         List<String> provenNodes = rankNodes(replicasByNode);
         List<Map.Entry<String, ReplicaState>> mostCommitted = selectMostCommitted(replicasByNode);
         List<Map.Entry<String, ReplicaState>> candidates = replicasByNode.entrySet().stream()
@@ -42,15 +61,49 @@ final class SurvivingLogs {
                                 > mostCommitted.getFirst().getValue().getCommitNumber())
                 .toList();
         Set<String> matchingNodes = new HashSet<>();
+        Set<String> uncomparedNodes = new TreeSet<>();
         return Futures.runAll(
                         candidates,
-                        candidate -> Futures.runAll(mostCommitted, other -> compareEntries(rpc, candidate, other))
-                                .thenAccept(matches -> {
-                                    if (matches.contains(true)) {
+                        candidate -> Futures.runAll(mostCommitted, other -> compareEntries(digests, candidate, other))
+                                .thenAccept(comparisons -> {
+                                    if (comparisons.contains(Comparison.EQUAL)) {
                                         matchingNodes.add(candidate.getKey());
+                                    } else if (!comparisons.contains(Comparison.DIFFERENT)) {
+                                        uncomparedNodes.add(candidate.getKey());
                                     }
                                 }))
-                .thenApply(_ -> rankNodes(replicasByNode, matchingNodes));
+                .thenApply(_ -> {
+                    List<String> nodes = rankNodes(replicasByNode, matchingNodes);
+                    matchingNodes.addAll(uncomparedNodes);
+                    return new Ranking(
+                            nodes,
+                            rankNodes(replicasByNode, matchingNodes).stream()
+                                    .takeWhile(uncomparedNodes::contains)
+                                    .toList());
+                });
+    }
+
+    /**
+     * Returns true if a majority of the members is known to have received the whole log of {@code node} in one view, so that a later
+     * view has kept it. The primary of that view counts, since the others have their entries from it.
+     */
+    static boolean hasReachedMajority(String node, Map<String, ReplicaState> replicasByNode) {
+        ReplicaState survivor = Objects.requireNonNull(replicasByNode.get(node));
+        List<String> members = survivor.getMembersList();
+        if (survivor.getLacksEpochStart() || members.isEmpty()) {
+            return false;
+        }
+        String primary = members.get(Math.floorMod(survivor.getLastNormalView(), members.size()));
+        long holderCount = members.stream()
+                .filter(member -> {
+                    ReplicaState replica = replicasByNode.get(member);
+                    return member.equals(primary)
+                            || (replica != null
+                                    && !replica.getLacksEpochStart()
+                                    && LOG_ORDER.compare(replica, survivor) == 0);
+                })
+                .count();
+        return 2 * holderCount > members.size();
     }
 
     /**
@@ -105,17 +158,24 @@ final class SurvivingLogs {
     }
 
     /** Compares the entries that only {@code other} has executed, as far as no checkpoint has replaced them. */
-    private static CompletableFuture<Boolean> compareEntries(
-            NodeRpc rpc, Map.Entry<String, ReplicaState> candidate, Map.Entry<String, ReplicaState> other) {
+    private static CompletableFuture<Comparison> compareEntries(
+            DigestSource digests, Map.Entry<String, ReplicaState> candidate, Map.Entry<String, ReplicaState> other) {
         DigestLog.Builder range = DigestLog.newBuilder()
                 .setGroupId(other.getValue().getGroupId())
                 .setFirstOpNumber(candidate.getValue().getCommitNumber() + 1)
                 .setLastOpNumber(other.getValue().getCommitNumber());
-        return requestDigest(rpc, other.getKey(), range)
+        return digests.requestDigest(other.getKey(), range)
                 .thenCompose(expected -> expected.getDigest().isEmpty()
-                        ? completedFuture(false)
-                        : requestDigest(rpc, candidate.getKey(), range.setFirstOpNumber(expected.getFirstOpNumber()))
-                                .thenApply(expected::equals));
+                        ? completedFuture(Comparison.UNKNOWN)
+                        : digests.requestDigest(candidate.getKey(), range.setFirstOpNumber(expected.getFirstOpNumber()))
+                                .thenApply(actual -> compareDigests(expected, actual)));
+    }
+
+    private static Comparison compareDigests(DigestLogReply expected, DigestLogReply actual) {
+        if (actual.getDigest().isEmpty() || actual.getFirstOpNumber() != expected.getFirstOpNumber()) {
+            return Comparison.UNKNOWN;
+        }
+        return actual.equals(expected) ? Comparison.EQUAL : Comparison.DIFFERENT;
     }
 
     private static CompletableFuture<DigestLogReply> requestDigest(NodeRpc rpc, String node, DigestLog.Builder range) {

@@ -57,6 +57,13 @@ public final class OutdatedNodes {
         requireMinLevel(context, operation, minLevel, FailureCode.FAILED_PRECONDITION);
     }
 
+    /** Returns true if {@code node} copies as much in a forced recovery as this node does. */
+    public static boolean supportsCompleteRecovery(ControlContext context, String node) {
+        Member member = context.directory().findMember(node);
+        int ownLevel = context.requireMember(context.identity().name()).featureLevel();
+        return member != null && member.featureLevel() >= Math.min(FeatureLevel.COMPLETE_RECOVERY, ownLevel);
+    }
+
     public static void requireConfigurationSupport(ControlContext context) {
         requireMinLevel(
                 context,

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers status and list requests, without the catalog. */
 public final class StatusReporter {
-    private static final int MIN_GROUP_SIZE = 3;
     private static final int MAX_GROUPS_PER_SLICE = 1024;
 
     /** Below the 5 s for which the status page waits. */
@@ -69,8 +68,8 @@ public final class StatusReporter {
     }
 
     /**
-     * A group can be missing only if each of its members is unknown, unresponsive, has lost its state or lacks the descriptor.
-     * An unresponsive majority of the catalog can create groups on nodes that have joined behind a partition.
+     * A single absent node can be the only one that knows a group, because the other members may have returned empty, which leaves no
+     * trace of that group on them.
      */
     private String explainIncompleteList(ClusterStatusQuery survey) {
         if (!survey.getAwaitedNodes().isEmpty()) {
@@ -79,25 +78,7 @@ public final class StatusReporter {
         List<String> unresponsiveNodes = context.getNodeNames().stream()
                 .filter(node -> !survey.hasReplied(node))
                 .toList();
-        long uninformedCount = context.getNodeNames().stream()
-                .filter(node -> survey.getRunningReplicas(node).stream()
-                        .anyMatch(replica -> replica.getStateLost()
-                                || context.directory().findDescriptor(replica.getGroupId()) == null))
-                .count();
-        return unresponsiveNodes.isEmpty()
-                        || (unresponsiveNodes.size() + uninformedCount < MIN_GROUP_SIZE && hasCatalogMajority(survey))
-                ? ""
-                : "neither the catalog nor the nodes " + unresponsiveNodes + " replied";
-    }
-
-    /** A member that has lost its state may have been part of an unresponsive majority. */
-    private boolean hasCatalogMajority(ClusterStatusQuery survey) {
-        GroupDescriptor catalog = context.requireCatalog();
-        long intactCount = catalog.members().stream()
-                .filter(node -> survey.getRunningReplicas(node).stream()
-                        .anyMatch(replica -> replica.getGroupId() == catalog.groupId() && !replica.getStateLost()))
-                .count();
-        return 2 * intactCount > catalog.members().size();
+        return unresponsiveNodes.isEmpty() ? "" : "neither the catalog nor the nodes " + unresponsiveNodes + " replied";
     }
 
     /** Continues a sentence whose subject is a rebuilt catalog. */

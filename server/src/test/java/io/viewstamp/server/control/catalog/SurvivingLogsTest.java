@@ -2,9 +2,12 @@ package io.viewstamp.server.control.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.viewstamp.server.control.rpc.ControlProto.DigestLogReply;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,23 @@ class SurvivingLogsTest {
                         Map.of("expected", parsePosition(expectedPosition), "other", parsePosition(otherPosition))))
                 .as(description)
                 .startsWith("expected");
+    }
+
+    /** The restart of the primary has raised the backup's view, so positions prove nothing. A checkpoint leaves an empty digest. */
+    @ParameterizedTest
+    @CsvSource({"a, a, primary, 0", "a, b, backup, 0", "a, '', backup, 1"})
+    void reportsALongerLogThatCannotBeCompared(
+            String primaryDigest, String backupDigest, String expectedNode, int uncomparedCount) {
+        SurvivingLogs.Ranking ranking = SurvivingLogs.rankNodes(
+                        (node, _) -> CompletableFuture.completedFuture(DigestLogReply.newBuilder()
+                                .setDigest(
+                                        ByteString.copyFromUtf8(node.equals("primary") ? primaryDigest : backupDigest))
+                                .build()),
+                        Map.of("primary", parsePosition("0 1 0 22 10"), "backup", parsePosition("0 1 0 16 16")))
+                .join();
+
+        assertThat(ranking.nodes()).startsWith(expectedNode);
+        assertThat(ranking.uncomparedNodes()).hasSize(uncomparedCount);
     }
 
     @Test

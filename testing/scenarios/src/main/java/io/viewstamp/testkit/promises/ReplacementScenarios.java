@@ -9,6 +9,7 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.Watch;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.promises.Event.Replacement;
@@ -112,7 +113,10 @@ final class ReplacementScenarios {
         target.getProxy().setFaultBothWays(oldMajority, members.subList(2, 3), LinkFault.RESET);
         replaceNamespace(Promise.TOKENS_AFTER_FORCED_RECOVERY, () -> {
             oldMajority.forEach(name -> cluster.getNode(name).kill());
-            Workers.retryCall(() -> admin.forceRecovery(namespaceName));
+            AdminRequest.Builder recovery = AdminRequest.newBuilder();
+            recovery.getForceRecoveryBuilder().setNamespace(namespaceName);
+            recovery.getRecoveryChoiceBuilder().setKeepUncommitted(true).setAllowStaleSurvivor(true);
+            Workers.retryCall(() -> admin.call(recovery));
         });
         String value = record.createId();
         namespace.put("recovered", value);

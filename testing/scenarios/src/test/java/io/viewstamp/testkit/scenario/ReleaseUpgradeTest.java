@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.EarlierBuild;
@@ -14,6 +18,7 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.scenario.run.ClusterObserver;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +48,52 @@ class ReleaseUpgradeTest {
 
         assertThat(result.required("compared_shard_count").asLong()).isPositive();
         assertImportIsRefused(EarlierBuild.openDirectory(release));
+        assertBackupKeepsShardSettings(EarlierBuild.openDirectory(release));
+    }
+
+    /** The backup is taken from the nodes of the earlier release, and restored after their upgrade. */
+    private void assertBackupKeepsShardSettings(EarlierBuild build) throws IOException {
+        ClusterOptions options = new ClusterOptions(3)
+                .setEarlierBuild(build)
+                .setLogDirectory(Files.createDirectory(directory.resolve("backup")));
+        try (LocalCluster cluster = LocalCluster.start(options)) {
+            Admin admin = cluster.getAdmin().withTimeout(Duration.ofMinutes(1));
+            Namespace source = cluster.getClient().getNamespace("default").withTimeout(Duration.ofMinutes(1));
+            ShardListener listener = new ShardListener() {
+                @Override
+                public void onAcquired(int shard, long token) {}
+
+                @Override
+                public void onReleased(int shard) {}
+            };
+            for (String worker : List.of("a", "b")) {
+                source.openSession(Duration.ofMinutes(1))
+                        .joinShardSet("jobs", 4, worker, ShardOptions.defaults().withInstanceId(worker), listener);
+            }
+            admin.setQuota("default", 5_000_000);
+            source.getShardSetAdmin("jobs").resize(6);
+            source.getShardSetAdmin("jobs").pinShard(1, "a");
+            source.getShardSetAdmin("jobs").drainWorker("b");
+            Path file = directory.resolve("default.backup");
+            try (OutputStream output = Files.newOutputStream(file)) {
+                admin.backupNamespace("default", output, _ -> {});
+            }
+
+            cluster.getNodes().forEach(LocalNode::terminate);
+            cluster.getNodes().forEach(node -> node.setUpgraded(true));
+            cluster.startNodes(cluster.getNodes());
+            cluster.waitForStatus(
+                    "the current feature level",
+                    status -> status.getNamespacesCount() == 1
+                            && status.getNamespaces(0).getFeatureLevel() == FeatureLevel.CURRENT
+                            && status.getNodesList().stream()
+                                    .allMatch(node -> node.getFeatureLevel() == FeatureLevel.CURRENT));
+            admin.restoreNamespace("restored", 0, file, _ -> {});
+
+            assertThat(admin.getSettings("default").getShardSets(0).getWorkersList())
+                    .hasSize(2);
+            assertThat(admin.getSettings("restored")).isEqualTo(admin.getSettings("default"));
+        }
     }
 
     private void assertImportIsRefused(EarlierBuild build) throws IOException, InterruptedException {

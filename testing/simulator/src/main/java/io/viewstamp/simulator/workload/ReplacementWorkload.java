@@ -125,6 +125,7 @@ public final class ReplacementWorkload {
         if (isLost && Randomness.drawPercent(random, 70)) {
             AdminRequest.Builder recovery = drawStatement();
             recovery.getForceRecoveryBuilder().setNamespace(NAMESPACE);
+            recovery.getRecoveryChoiceBuilder().setKeepUncommitted(true).setAllowStaleSurvivor(true);
             runCommand(recovery);
             return;
         }

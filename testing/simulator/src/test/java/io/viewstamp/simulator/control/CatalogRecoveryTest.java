@@ -8,11 +8,13 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogRecoveryTest {
@@ -121,16 +123,56 @@ class CatalogRecoveryTest {
 
     @Test
     void obsoleteGroupIsNotReplacedWhileOneOtherNodeIsAbsent() {
-        long groupId = attemptRecoveryFromObsoleteMember("n3", "n6");
+        long groupId = moveGroupUnseen(Absence.DOWNTIME, "n3", "n6");
+        recoverCatalog();
 
-        assertThat(cluster.getStatus("n5", "orders").getGroupId()).isEqualTo(groupId);
-        assertThat(cluster.getValues(groupId, "key")).containsExactly("current");
+        attemptRecovery(Requests.forceStaleRecovery("orders"), "n3", "n6");
+
+        assertWriteSurvives(groupId);
     }
 
-    /** The survivors' disks are the same whether or not the namespace has moved, so the recovery must succeed. */
+    @ParameterizedTest
+    @CsvSource({"DOWNTIME, false", "DOWNTIME, true", "PARTITION, false", "PARTITION, true"})
+    void obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor(Absence absence, boolean returnsEmpty) {
+        long groupId = moveGroupUnseen(absence, "n6", "n7");
+        (returnsEmpty ? List.of("n1", "n2", "n3") : List.of("n3"))
+                .forEach(node -> cluster.addNode(node, List.of("n5")));
+        recoverCatalog();
+
+        Response response = attemptRecovery(Requests.forceRecovery("orders"), "n6", "n7");
+
+        assertWriteSurvives(groupId);
+        assertThat(response.getFailure().getMessage()).contains("may have moved", "--allow-stale-survivor");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatHasSeenTheOthersStopNeedsNoDecision(boolean returnsEmpty) {
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n5"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        cluster.runForMillis(2_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(30_000);
+        if (returnsEmpty) {
+            List.of("n1", "n2").forEach(node -> cluster.addNode(node, List.of("n5")));
+        }
+        recoverCatalog();
+
+        long successorId =
+                cluster.run("n5", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        assertThat(cluster.getValues(successorId, "key")).containsExactly("value");
+    }
+
     @Test
-    void replicasOnUnknownNodesAreSetAsideAfterARecoveryFromAnObsoleteMember() {
-        long groupId = attemptRecoveryFromObsoleteMember("n6", "n7");
+    void replicasOnUnknownNodesAreSetAsideIfTheOperatorAllowsAStaleSurvivor() {
+        long groupId = moveGroupUnseen(Absence.DOWNTIME, "n6", "n7");
+        cluster.addNode("n3", List.of("n5"));
+        recoverCatalog();
+
+        attemptRecovery(Requests.forceStaleRecovery("orders"), "n6", "n7");
 
         assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key"))
                 .containsExactly("obsolete");
@@ -138,34 +180,61 @@ class CatalogRecoveryTest {
         assertThat(cluster.exportReplica("n5", "n6", groupId)).containsEntry("key", "current");
     }
 
-    /** The obsolete member n5 and the node n4 miss the join of n6 and n7. */
-    private long attemptRecoveryFromObsoleteMember(String firstNode, String secondNode) {
+    /** Why the obsolete member n5 and the node n4 miss the join of n6 and n7. */
+    enum Absence {
+        DOWNTIME,
+        PARTITION
+    }
+
+    /** Only n4 and n5 run afterwards. */
+    private long moveGroupUnseen(Absence absence, String firstNode, String secondNode) {
         long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n5"))
                 .getRoute()
                 .getGroupId();
         cluster.put(groupId, "key", "obsolete");
         cluster.runForMillis(2_000);
-        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        if (absence == Absence.DOWNTIME) {
+            List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        }
+        cluster.partition("n4", "n5");
         List.of("n6", "n7").forEach(node -> cluster.addNode(node, List.of("n1")));
-        cluster.runForMillis(3_000);
+        cluster.partition("n4", "n5");
+        cluster.runForMillis(10_000);
         cluster.run("n1", Requests.move("orders", firstNode, secondNode, "n1"));
         cluster.put(groupId, "key", "current");
         cluster.runForMillis(2_000);
         List.of("n1", "n2", "n3", "n6", "n7")
                 .forEach(node -> cluster.getNode(node).kill());
-        List.of("n4", "n5").forEach(node -> cluster.getNode(node).start());
-        List.of("n8", "n9").forEach(node -> cluster.addNode(node, List.of("n5")));
-        if (!firstNode.equals("n3")) {
-            cluster.addNode("n3", List.of("n5"));
+        // The sockets of the dead nodes must not deliver their gossip after the partition.
+        List.of("n4", "n5").stream()
+                .map(cluster::getNode)
+                .filter(ScriptedNode::isRunning)
+                .forEach(ScriptedNode::resetConnections);
+        cluster.runForMillis(1_000);
+        cluster.partition();
+        cluster.runForMillis(5_000);
+        if (absence == Absence.DOWNTIME) {
+            List.of("n4", "n5").forEach(node -> cluster.getNode(node).start());
         }
+        return groupId;
+    }
+
+    private void recoverCatalog() {
+        List.of("n8", "n9").forEach(node -> cluster.addNode(node, List.of("n5")));
         cluster.runForMillis(10_000);
         cluster.run("n5", Requests.forceRecovery("_catalog"));
+    }
 
-        cluster.await(cluster.sendAdmin("n5", Requests.forceRecovery("orders")));
-
-        List.of(firstNode, secondNode).forEach(node -> cluster.getNode(node).start());
+    private Response attemptRecovery(AdminRequest.Builder recovery, String... returningNodes) {
+        Response response = cluster.await(cluster.sendAdmin("n5", recovery));
+        List.of(returningNodes).forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(20_000);
-        return groupId;
+        return response;
+    }
+
+    private void assertWriteSurvives(long groupId) {
+        assertThat(cluster.getStatus("n5", "orders").getGroupId()).isEqualTo(groupId);
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("current");
     }
 
     @Test

@@ -190,8 +190,9 @@ class DisasterRecoveryTest {
         }
         cluster.runForMillis(10_000);
 
-        long newGroupId =
-                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long newGroupId = cluster.run("n1", Requests.forceRecoveryOfWholeLog("orders"))
+                .getRoute()
+                .getGroupId();
 
         assertThat(cluster.getValues(newGroupId, "first")).containsExactly("value");
         assertThat(cluster.getValues(newGroupId, "last")).containsExactly("value");

@@ -644,8 +644,9 @@ class ForcedRecoveryTest {
                 .isStrictlyBetween(
                         members.get(0).getCommitNumber(), members.get(0).getOpNumber());
 
-        long newGroupId =
-                cluster.run("n6", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long newGroupId = cluster.run("n6", Requests.forceRecoveryOfWholeLog("orders"))
+                .getRoute()
+                .getGroupId();
 
         IntStream.range(0, 12)
                 .forEach(index ->
@@ -660,8 +661,9 @@ class ForcedRecoveryTest {
                 .contains("n5", "stalled");
 
         cluster.runForMillis(90_000);
-        long groupId =
-                cluster.run("n6", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long groupId = cluster.run("n6", Requests.forceRecoveryOfWholeLog("orders"))
+                .getRoute()
+                .getGroupId();
         assertThat(cluster.getValues(groupId, "key")).containsExactly("new");
     }
 
@@ -681,7 +683,7 @@ class ForcedRecoveryTest {
         cluster.runForMillis(10_000);
 
         assertThat(cluster.getStatus("n4", "orders").getRemedy()).contains("force-recover");
-        cluster.run("n6", Requests.forceRecovery("orders"));
+        cluster.run("n6", Requests.forceRecoveryOfWholeLog("orders"));
     }
 
     @Test

@@ -393,7 +393,7 @@ class LockReplacementTest {
         ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(setQuota)));
         restartPrimaryAsOnlySurvivor();
 
-        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.forceRecoveryOfWholeLog("orders"));
 
         assertThat(cluster.getStatus("n1", "orders").getQuotaBytes()).isEqualTo(123_456);
     }
@@ -420,7 +420,7 @@ class LockReplacementTest {
 
     private long replaceLostGroup(boolean usesForcedRecovery) {
         if (usesForcedRecovery) {
-            return client.activate(Requests.forceRecovery("orders"));
+            return client.activate(Requests.forceStaleRecovery("orders"));
         }
         client.delete(Requests.delete("orders"));
         return createNamespace();

@@ -23,7 +23,9 @@ class MissedEpochSurvivorTest {
 
     private long forceRecovery() {
         cluster.runForMillis(10_000);
-        return cluster.run("n8", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        return cluster.run("n8", Requests.forceRecoveryOfWholeLog("orders"))
+                .getRoute()
+                .getGroupId();
     }
 
     @ParameterizedTest

@@ -8,9 +8,15 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.protocol.RecoveryPreview;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +53,71 @@ class RecoveryPreviewTest {
     }
 
     @Test
+    void writesOfADeposedPrimaryAreNotAppliedWithoutADecision() {
+        loseGroupWithUncommittedWrites();
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("change 3 keys", "--keep-uncommitted");
+
+        long successorId = cluster.run("n1", Requests.forceRecoveryOfWholeLog("orders"))
+                .getRoute()
+                .getGroupId();
+        assertThat(cluster.getValues(successorId, "created")).containsExactly("uncommitted");
+    }
+
+    @Test
+    void uncommittedSettingNeedsADecisionAndCanBeDropped() {
+        loseGroupWithUncommitted(List.of(Requests.write(
+                Command.newBuilder().setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(1)))));
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("settings");
+
+        long successorId = cluster.run("n1", createRecovery(fetchPreview(), true))
+                .getRoute()
+                .getGroupId();
+
+        assertThat(cluster.getInfo(successorId).getQuotaBytes()).isEqualTo(Limits.DEFAULT_QUOTA_BYTES);
+    }
+
+    @Test
+    void acknowledgedWriteInTheLogOfABackupNeedsNoDecision() {
+        createGroup();
+        cluster.put(groupId, "created", "acknowledged");
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n5").start();
+        cluster.runForMillis(15_000);
+        assertThat(fetchPreview().getUncommitted().getTotalCount()).isPositive();
+
+        long successorId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        assertThat(cluster.getValues(successorId, "created")).containsExactly("acknowledged");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A forced recovery applies a failed write that a primary sent to the survivor alone, and crashed before storing")
+    void writeThatOnlyABackupHasStoredIsNotApplied() {
+        createGroup();
+        cluster.getNode("n4").stallDisk(60_000);
+        cluster.network.blockLink("n4", "n6", Scheduler.SECOND);
+        var _ = cluster.send("n4", Requests.put("created", "uncommitted").setGroupId(groupId));
+        cluster.runForMillis(30);
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n4").start();
+        if (!cluster.getValues(groupId, "created").isEmpty()) {
+            throw new IllegalStateException("the next view has kept the write");
+        }
+        List.of("n4", "n6").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n5").start();
+        cluster.runForMillis(15_000);
+
+        Response response = cluster.await(cluster.sendAdmin("n1", Requests.forceRecovery("orders")));
+
+        assertThat(response.getFailure().getMessage()).contains("--keep-uncommitted");
+    }
+
+    @Test
     void recoveryIsRefusedIfItsLogIsNotThePreviewedOne() {
         loseGroupWithUncommittedWrites();
         RecoveryPreview preview = fetchPreview();
@@ -78,25 +149,45 @@ class RecoveryPreviewTest {
     }
 
     @Test
+    void shortageOfNodesIsRefusedWithItsReason() {
+        cluster = ScriptedCluster.startInitialized(4, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.create("orders", "n3", "n4", "n2"));
+        List.of("n3", "n4").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("needs as many live nodes");
+    }
+
+    @Test
     void servingNamespaceHasNoPreview() {
         assertThat(cluster.runExpectingFailure(
                         "n1", Requests.previewRecovery("default"), FailureCode.FAILED_PRECONDITION))
                 .contains("is serving");
     }
 
-    private void loseGroupWithUncommittedWrites() {
+    private void createGroup() {
         groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
                 .getRoute()
                 .getGroupId();
         List.of("deleted", "overwritten", "unchanged").forEach(key -> cluster.put(groupId, key, "committed"));
         cluster.runForMillis(1_000);
-        cluster.partition("n4");
+    }
+
+    private void loseGroupWithUncommittedWrites() {
         Command.Builder deletion = Command.newBuilder()
                 .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(ByteString.copyFromUtf8("deleted")));
-        for (var request : List.of(
+        loseGroupWithUncommitted(List.of(
                 Requests.put("created", "uncommitted"),
                 Requests.put("overwritten", "uncommitted"),
-                Requests.write(deletion))) {
+                Requests.write(deletion)));
+    }
+
+    private void loseGroupWithUncommitted(List<Request.Builder> requests) {
+        createGroup();
+        cluster.partition("n4");
+        for (Request.Builder request : requests) {
             var _ = cluster.send("n4", request.setGroupId(groupId));
         }
         cluster.runForMillis(100);

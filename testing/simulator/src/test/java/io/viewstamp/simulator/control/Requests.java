@@ -11,6 +11,7 @@ import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NodeName;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RecoveryChoice;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.ReplicaName;
 import io.viewstamp.protocol.Request;
@@ -76,6 +77,19 @@ public final class Requests {
     public static AdminRequest.Builder forceRecovery(String namespace) {
         return AdminRequest.newBuilder()
                 .setForceRecovery(NamespaceName.newBuilder().setNamespace(namespace));
+    }
+
+    /** For a test that knows that no replica outside the cluster has a later state. */
+    static AdminRequest.Builder forceStaleRecovery(String namespace) {
+        return forceRecovery(namespace)
+                .setRecoveryChoice(RecoveryChoice.newBuilder().setAllowStaleSurvivor(true));
+    }
+
+    /** As {@link #forceStaleRecovery}, for a test that also knows that the survivor's whole log was acknowledged. */
+    static AdminRequest.Builder forceRecoveryOfWholeLog(String namespace) {
+        AdminRequest.Builder request = forceStaleRecovery(namespace);
+        request.getRecoveryChoiceBuilder().setKeepUncommitted(true);
+        return request;
     }
 
     static AdminRequest.Builder confirmRestart() {

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -17,6 +18,7 @@ import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.OpenSessionRequest;
@@ -421,6 +423,11 @@ public final class ScriptedCluster {
 
     long put(long groupId, String key, String value) {
         return callGroup(groupId, Requests.put(key, value)).getWrite().getRevision();
+    }
+
+    NamespaceInfo getInfo(long groupId) {
+        return callGroup(groupId, Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance()))
+                .getGetNamespaceInfo();
     }
 
     List<String> getValues(long groupId, String key) {

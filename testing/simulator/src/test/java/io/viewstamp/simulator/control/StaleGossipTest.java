@@ -10,6 +10,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResolveRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,24 @@ class StaleGossipTest {
 
         assertThat(cluster.run("n6", Requests.list()).getNamespaces().getIncompleteReason())
                 .contains("[n1]");
+    }
+
+    /** The members n4 and n5 are down, and nothing on the empty n6 tells that it was the third. */
+    @Test
+    void listWithoutTheCatalogIsIncompleteWhileAnyNodeIsAbsent() {
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n6").restartEmpty();
+        for (String node : List.of("n1", "n2", "n3")) {
+            for (String peer : List.of("n1", "n2", "n3")) {
+                if (!node.equals(peer)) {
+                    cluster.network.blockLink(node, peer, 60 * Scheduler.SECOND);
+                }
+            }
+        }
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.run("n6", Requests.list()).getNamespaces().getIncompleteReason())
+                .contains("[n4, n5]");
     }
 
     @Test
