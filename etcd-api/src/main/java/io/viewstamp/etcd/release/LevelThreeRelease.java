@@ -28,15 +28,12 @@ final class LevelThreeRelease {
             .setRetryDelayMillis(50)
             .build();
 
-    /** As in 0.3.0. Each write of a leased key in a range could otherwise cause another conflict. */
-    private static final int MAX_RANGE_CONFLICT_COUNT = 2;
-
     private final Keyspace keyspace;
 
     /** Starts a PING, and fails if the client has cancelled the call. */
     private final Supplier<CompletableFuture<Boolean>> confirmation;
 
-    private int conflictCount;
+    private boolean hasConflicted;
 
     /** From the last FENCED failure. */
     private long lastConfirmationNumber;
@@ -76,8 +73,7 @@ final class LevelThreeRelease {
                 .getCommandBuilder()
                 .setMaxAcquisitionRevision(readRevision)
                 .setMaxConfirmationNumber(lastConfirmationNumber)
-                .setCountsOverwrites(conflictCount == 0)
-                .setExemptsRanges(conflictCount >= MAX_RANGE_CONFLICT_COUNT);
+                .setCountsOverwrites(!hasConflicted);
         return confirmation
                 .get()
                 .thenCompose(_ -> keyspace.executeOnce(command, extraFields))
@@ -85,7 +81,7 @@ final class LevelThreeRelease {
                     if (error != null
                             && Futures.unwrapError(error) instanceof ViewstampException conflict
                             && conflict.getCode() == FailureCode.FENCED) {
-                        conflictCount++;
+                        hasConflicted = true;
                         lastConfirmationNumber = conflict.getFailure().getLastConfirmationNumber();
                     }
                 });

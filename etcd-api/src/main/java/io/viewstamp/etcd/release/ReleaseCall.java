@@ -101,10 +101,7 @@ public final class ReleaseCall {
         if (deletions.stream().anyMatch(ReleaseCall::isProbablyLeased)) {
             return executeInOrder(command);
         }
-        if (deletions.stream().allMatch(deletion -> countLeaseDigits(deletion) == 0)) {
-            return attemptWithoutTicket(command);
-        }
-        // A lower level ignores the guard of that attempt. 0.3.0 protects NAME/LEASE there too, so it must wait.
+        // A lower level ignores the guard of an attempt without a ticket, and any key may be a lock.
         return keyspace.fetchFeatureLevel()
                 .thenCompose(level -> level < FeatureLevel.ACQUISITION_LIMITS
                         ? executeInOrder(command)

@@ -93,7 +93,7 @@ class LevelThreeReleaseTest {
         assertThat(commands).map(Command::getMaxAcquisitionRevision).containsExactly(10L, 11L, 12L);
         assertThat(commands).map(Command::getMaxConfirmationNumber).containsExactly(0L, 1L, 2L);
         assertThat(commands).map(Command::getCountsOverwrites).containsExactly(true, false, false);
-        assertThat(commands).map(Command::getExemptsRanges).containsExactly(false, false, true);
+        assertThat(commands).map(Command::getExemptsRanges).containsOnly(false);
         assertThat(commands).allMatch(command -> command.getRevokeSession().getGeneration() == GENERATION);
     }
 
@@ -107,9 +107,16 @@ class LevelThreeReleaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"lock/c, false", "lock/-c, false", "lock/123456789abc, false", "/locks/name, false", "data, true"})
-    void deletionOfALockKeyIsNotSubmittedAtALevelThatIgnoresItsGuard(String key, boolean isSubmitted) {
-        featureLevel = FeatureLevel.INITIAL;
+    @CsvSource({
+        "lock/c, 1, false",
+        "lock/-c, 1, false",
+        "lock/123456789abc, 1, false",
+        "/locks/name, 1, false",
+        "data, 1, false",
+        "data, 3, true"
+    })
+    void deletionOfALockKeyIsNotSubmittedAtALevelThatIgnoresItsGuard(String key, int level, boolean isSubmitted) {
+        featureLevel = level;
         BufferBudget budget = new BufferBudget(new ResourceBudget("buffer_bytes", "n1", 1_000_000));
         LoopConnections connections = new LoopConnections(loop, null, budget, 1);
         EtcdCall<?> call = new EtcdCall<>(
