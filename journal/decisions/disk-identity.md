@@ -50,7 +50,7 @@ among its own live peers, at the old address, and never calls the successor (`Di
 An empty node with the name, the address *and* the seeds of a member has exactly the inputs of that member after a wipe, which must join. A node that knows of the member's removal
 says so, and is refused. One that has missed it cannot. The guarantees state this as the assumption "Distinct clusters".
 
-A directory that was replaced while it ran 0.3.0 has no recorded id. Its first start with this release draws one, which looks like a successor's.
+A directory that was replaced while it ran 0.3.0 has no recorded id. Its first start with 0.4.0 draws one, which looks like a successor's. That was [fixed later](../bugs/directory-replaced-before-disk-ids.md).
 
 The default runtime directory is named after the data directory, so rule 2 protects only nodes with `--runtime-directory`, as the systemd unit and the Kubernetes manifest have. Naming the default after the node
 and its address would refuse every second `viewstamp dev` in another directory.

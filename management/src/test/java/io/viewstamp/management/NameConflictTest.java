@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,39 @@ class NameConflictTest {
             assertThat(cluster.haveNodesAgreed()).isTrue();
         }
         assertThat(log.toString(UTF_8)).doesNotContain("node name");
+    }
+
+    @Test
+    void directoryThatWasReplacedBeforeDiskIdsDoesNotTakeItsNameBack() {
+        TestCluster cluster = TestCluster.create(3, 5, 3);
+        cluster.runFor(ofSeconds(5));
+        TestNode node = cluster.getNode(3);
+        String formerAddress = node.address;
+        node.kill();
+        // Release 0.3.0 stores no entry for its own disk.
+        Map<String, byte[]> formerRecords = new HashMap<>(node.records);
+        assertThat(formerRecords.keySet().removeIf(key -> key.endsWith("n3 disk")))
+                .isTrue();
+        node.wipeDisk();
+        node.address = "successor-address";
+        node.start();
+        cluster.runFor(ofSeconds(30));
+        long successorId = node.diskId;
+
+        node.kill();
+        node.wipeDisk();
+        node.records.putAll(formerRecords);
+        node.address = formerAddress;
+        cluster.cutLinks = (sender, receiver) -> sender.equals(node) || receiver.equals(node);
+        node.start();
+        cluster.runFor(ofSeconds(5));
+        node.kill();
+        cluster.cutLinks = (_, _) -> false;
+        node.start();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(node.successorAddress).isEqualTo("successor-address");
+        assertThat(cluster.getNode(0).manager.findDisk("n3").diskId()).isEqualTo(successorId);
     }
 
     @Test

@@ -41,6 +41,12 @@ public final class NodeDisks {
     private boolean started;
     private boolean joined;
 
+    /**
+     * The directory has been in a cluster without recording any disk for its name, so it last ran a release before 0.4.0. It
+     * publishes no entry before it has joined, so that this also holds after a restart.
+     */
+    private boolean predatesDiskIds;
+
     /** {@code holderEntry} makes a superseded process at {@code address} exit. */
     record FormerAddress(String address, NodeIntentEntry holderEntry) {}
 
@@ -51,8 +57,9 @@ public final class NodeDisks {
     }
 
     /** Called once the stored entries are restored. */
-    public void start() {
+    public void start(boolean startedEmpty) {
         started = true;
+        predatesDiskIds = !startedEmpty && !entriesByNode.containsKey(settings.name());
         reconcileOwnEntry();
     }
 
@@ -106,12 +113,21 @@ public final class NodeDisks {
     private void reconcileOwnEntry() {
         NodeIntentEntry entry = entriesByNode.get(settings.name());
         if (entry == null) {
-            publishOwnEntry(PROVISIONAL_VERSION);
+            if (joined || !predatesDiskIds) {
+                publishOwnEntry(PROVISIONAL_VERSION);
+            }
             return;
         }
         NodeDiskEntry disk = entry.getDisk();
         if (toDisk(entry).supersedes(settings.diskId(), Long.MIN_VALUE, settings.address())) {
             host.onOwnDiskSuperseded(disk.getAddress());
+            return;
+        }
+        if (predatesDiskIds
+                && disk.getDiskId() != settings.diskId()
+                && entry.getVersion() != PROVISIONAL_VERSION
+                && !disk.getAddress().equals(settings.address())) {
+            publishOwnSupersession(entry);
             return;
         }
         disk.getSupersededDisksList().forEach(this::addSupersededDisk);
@@ -131,6 +147,15 @@ public final class NodeDisks {
                     .build());
             publishOwnEntry(entry.getVersion() + SUPERSESSION_VERSION_STEP);
         }
+    }
+
+    /** The holder has taken the name since this directory last ran, and could not record it because it had no id. */
+    private void publishOwnSupersession(NodeIntentEntry holderEntry) {
+        NodeIntentEntry.Builder entry = holderEntry.toBuilder().setVersion(holderEntry.getVersion() + 1);
+        entry.getDiskBuilder()
+                .addSupersededDisks(
+                        FormerDisk.newBuilder().setDiskId(settings.diskId()).setAddress(settings.address()));
+        store.publishEntry(Entry.newBuilder().setNodeIntent(entry));
     }
 
     private void addSupersededDisk(FormerDisk disk) {

@@ -113,7 +113,7 @@ public final class GossipManager implements Manager {
             }
         });
         startedEmpty = getClusterId() == 0;
-        disks.start();
+        disks.start(startedEmpty);
         membership.start(controller.getFreeBytes(), controller.getUsedBytes(), controller.getFeatureLevel());
         controller.setClusterFeatureLevel(cluster.computeFeatureLevel());
         prober.start();
