@@ -11,6 +11,7 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,14 @@ class DelayedSettingsChangeTest extends ScriptedFailureTest {
     @Test
     void resizeThatHasTimedOutDoesNotUndoALaterOne() {
         createShardSet(FeatureLevel.CURRENT);
+
+        assertThat(runDelayedResizes()).containsOnly(SHARD_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure("A primary of 0.3.0 executes an administrative command unconditionally")
+    void resizeThatHasTimedOutDoesNotUndoALaterOneBelowLevelFour() {
+        createShardSet(FeatureLevel.MIN_SUPPORTED);
 
         assertThat(runDelayedResizes()).containsOnly(SHARD_COUNT);
     }

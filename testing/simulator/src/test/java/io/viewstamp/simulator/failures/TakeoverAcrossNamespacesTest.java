@@ -9,8 +9,10 @@ import io.viewstamp.client.ShardOptions;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +98,24 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         assertTakeover(
                 List.of(predecessor),
                 List.of(joinShardSet(successor, OTHER_NAMESPACE), joinShardSet(successor, ScriptedClient.NAMESPACE)));
+    }
+
+    @Test
+    @ExpectedFailure("A primary of 0.3.0 orders the processes of an instance id by their wall clocks")
+    void successorWhoseClockIsBehindWinsAfterJoiningANewNamespaceFirstBelowLevelFour() {
+        startCluster(NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.MIN_SUPPORTED));
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        client.runtime.setWallClockOffsetMicros(60_000_000);
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        ShardMembership predecessor = joinShardSet(client, ScriptedClient.NAMESPACE);
+        joinShardSet(successor, OTHER_NAMESPACE);
+
+        CompletableFuture<ShardMembership> join =
+                startJoin(successor, openSession(successor, ScriptedClient.NAMESPACE));
+        cluster.runForMillis(15_000);
+
+        assertThat(join).isCompleted();
+        assertThat(predecessor.isReplaced()).isTrue();
     }
 
     @Test
