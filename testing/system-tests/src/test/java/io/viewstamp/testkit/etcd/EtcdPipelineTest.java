@@ -170,6 +170,8 @@ class EtcdPipelineTest {
             response.getAdminBuilder().getStatusBuilder().setClusterId(1);
         } else if (request.hasPing()) {
             response.setPing(request.getPing());
+        } else if (request.hasGetNamespaceInfo()) {
+            response.getGetNamespaceInfoBuilder().setFeatureLevel(FeatureLevel.CURRENT);
         } else if (!request.hasWrite()) {
             response.getRouteBuilder()
                     .setNamespace("orders")
