@@ -5,6 +5,7 @@
 | What a node or client of 0.4.0 would have seen | Fix | Test |
 |---|---|---|
 | Configurations, sequenced imports and deferred registrations in a log of level 4, which it executes differently | They need level 5. | `UpgradeTest.levelRisesWithTheOldestNode`, `ReleaseReplayTest` |
+| The same, from the Java client: it adds a condition of level 4 to `configure`, and the gate returned the first level that matched. The audit missed this, and the script of an independent tester (a model) showed it on real nodes. | The gate returns the highest level. | `UpgradeTest.levelRisesWithTheOldestNode` |
 | A WAL with inherited runs while a downgrade was still promised, and link rounds that it never answers | Both need level 5. | `ReleaseUpgradeTest` |
 | The failure reason `RATE_LIMITED`. Its Java client copies the reason into a timeout's failure, and protobuf throws at an unknown one. | A client below level 5 gets the failure without the reason. | `UpgradeTest.clientOfThePreviousReleaseIsSentNoUnknownFailureReason` |
 | Link probes without the flag `saturated`, and heartbeats without the `LoopLoad` that replaced it. Each release would take a busy node of the other for a sick one. | Responses always set the flag, and a peer without a `LoopLoad` is not judged by its responses. | `HealthModelTest.busyNodeOfThePreviousReleaseIsNotSick` |

@@ -4,48 +4,50 @@ package io.viewstamp.protocol;
 public final class FeatureGate {
     private FeatureGate() {}
 
+    /** Returns the highest level among the features that {@code request} uses. */
     public static int getRequiredLevel(RequestOrBuilder request) {
         Command command = request.getWrite().getCommand();
         AdminRequest admin = request.getAdmin();
+        int level = FeatureLevel.INITIAL;
         if (admin.hasPreviewRecovery()
                 || (admin.hasForceRecovery()
                         && NamespaceNames.isValid(admin.getForceRecovery().getNamespace()))) {
-            return FeatureLevel.COMPLETE_RECOVERY;
+            level = Math.max(level, FeatureLevel.COMPLETE_RECOVERY);
         }
         if (command.hasExpectedSettingsVersion()) {
-            return FeatureLevel.SETTINGS_VERSIONS;
+            level = Math.max(level, FeatureLevel.SETTINGS_VERSIONS);
         }
         if (command.hasConfigure() || command.getActivate().hasConfiguration()) {
-            return FeatureLevel.CONFIGURATIONS;
+            level = Math.max(level, FeatureLevel.CONFIGURATIONS);
         }
         if (command.getImportKeys().getSequenceNumber() != 0) {
-            return FeatureLevel.SEQUENCED_IMPORTS;
+            level = Math.max(level, FeatureLevel.SEQUENCED_IMPORTS);
         }
         if (request.hasGetSettings() || command.getImportKeys().hasShardSet()) {
-            return FeatureLevel.STORED_SETTINGS;
+            level = Math.max(level, FeatureLevel.STORED_SETTINGS);
         }
         if (command.hasTxn() && TxnOperations.containsOperation(command.getTxn(), TxnOperation::hasIncrement)) {
-            return FeatureLevel.INCREMENTS;
+            level = Math.max(level, FeatureLevel.INCREMENTS);
         }
         if (command.hasReportPreparations() || command.getManageShardSet().hasConfigure()) {
-            return FeatureLevel.SHARD_PREPARATIONS;
+            level = Math.max(level, FeatureLevel.SHARD_PREPARATIONS);
         }
         if (command.hasSetLockWait() || command.getActivate().hasLockWait()) {
-            return FeatureLevel.STATED_LOCK_WAIT;
+            level = Math.max(level, FeatureLevel.STATED_LOCK_WAIT);
         }
         if (command.getJoinShardSet().getHashesKeys()) {
-            return FeatureLevel.KEY_HASHING;
+            level = Math.max(level, FeatureLevel.KEY_HASHING);
         }
         if (command.getActivate().getLockDelayMillis() != 0) {
-            return FeatureLevel.LOCK_HOLDS;
+            level = Math.max(level, FeatureLevel.LOCK_HOLDS);
         }
         if (usesManagedShardSets(command)) {
-            return FeatureLevel.MANAGED_SHARD_SETS;
+            level = Math.max(level, FeatureLevel.MANAGED_SHARD_SETS);
         }
         if (command.hasSetQuota()) {
-            return FeatureLevel.QUOTA_CHANGES;
+            level = Math.max(level, FeatureLevel.QUOTA_CHANGES);
         }
-        return request.hasListElections() ? FeatureLevel.ELECTION_LISTS : FeatureLevel.INITIAL;
+        return request.hasListElections() ? Math.max(level, FeatureLevel.ELECTION_LISTS) : level;
     }
 
     /** Returns the lowest level of a client that may be sent {@code reason}. The Java client of 0.4.0 throws at an unknown one. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class UpgradeTest extends ScriptedFailureTest {
     private static final Command LIMIT_WRITES = Command.newBuilder()
             .setConfigure(NamespaceConfiguration.newBuilder().setWritesPerSecond(1))
+            .setExpectedSettingsVersion(0)
             .build();
 
     @Test
