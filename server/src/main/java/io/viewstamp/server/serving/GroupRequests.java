@@ -281,8 +281,12 @@ public final class GroupRequests implements CallerListener {
     /** Ends the streams once when this backup becomes sick, so that their clients reopen them on another member. */
     private void redirectStreamsIfSick() {
         String primary = replica.findPrimaryForForwarding();
+        // A sick backup often suspects its primary for a moment, which does not end its sickness.
+        if (primary == null) {
+            return;
+        }
         boolean wasRedirecting = redirecting;
-        redirecting = primary != null && replica.shouldRedirectClients(primary);
+        redirecting = replica.shouldRedirectClients(primary);
         if (redirecting && !wasRedirecting) {
             replica.callLoadedService(GroupService::stopReads);
         }
