@@ -8,6 +8,6 @@
 
 **Fix.** Releases have their own thread pool, and precede all other callbacks on an event loop. Once the deadline has passed or the session has ended, they are not throttled. See [the decision](../decisions/release-start.md).
 
-**Cost.** Unthrottled releases that compute can delay the renewals of the client's other sessions.
+**Cost.** Unthrottled releases that compute can delay the renewals of the client's other sessions. The pauses slow a burst of asyncio callbacks: 32,768 empty acquisitions took 4.7 s instead of 2.8 (one run each).
 
 **Tests.** `test_releases.py`: `test_release_overtakes_the_callbacks_that_wait_for_the_event_loop`, `test_releases_after_a_loss_get_threads_while_the_event_loop_is_late`.

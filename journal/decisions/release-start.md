@@ -1,4 +1,4 @@
-# When the Python and Node clients start a release
+# When the Go, Python and Node clients start a release
 
 ## Problem
 
@@ -27,4 +27,4 @@ Only the chosen option was built.
 
 The throttling protects the renewals of a handoff. After a loss there is nothing left to protect, so it is lifted, also for handoffs that still wait.
 
-Go starts a goroutine for each release, and needed no change.
+Go's scheduler has no priorities, so [its preparations start more slowly](../bugs/go-release-waits-behind-preparations.md) while it is late.

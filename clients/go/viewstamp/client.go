@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ type Client struct {
 	timeout       time.Duration
 	logger        *slog.Logger
 	callbackOrder callbackOrder
+	// Has one element per preparation in waitForScheduler.
+	schedulerSlots chan struct{}
 	// nil without an agent.
 	registrar *agent.Registrar
 
@@ -42,11 +45,12 @@ func Connect(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
-		pool:      pool,
-		timeout:   cmp.Or(config.Timeout, defaultTimeout),
-		logger:    logger,
-		sessions:  map[*Session]struct{}{},
-		processes: map[string]*processRecord{},
+		pool:           pool,
+		schedulerSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		timeout:        cmp.Or(config.Timeout, defaultTimeout),
+		logger:         logger,
+		sessions:       map[*Session]struct{}{},
+		processes:      map[string]*processRecord{},
 	}
 	if path := cmp.Or(config.AgentSocket, os.Getenv("VIEWSTAMP_AGENT")); path != "" && !config.DisableAgent {
 		client.registrar = agent.NewRegistrar(path, client.logger)

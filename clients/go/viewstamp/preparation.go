@@ -4,11 +4,18 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
+)
+
+const (
+	// The runtime preempts a goroutine after this time.
+	schedulerTimeSlice  = 10 * time.Millisecond
+	maxPreparationDelay = time.Second
 )
 
 // errAcquired ends a preparation without OnDiscard.
@@ -40,7 +47,7 @@ func (m *ShardMembership) startPreparation(shard int, id int64) *preparation {
 
 func (p *preparation) prepareShard(predecessors []*callbackSequence) {
 	defer close(p.returned)
-	if !waitForSequences(p.ctx, predecessors) || p.ctx.Err() != nil {
+	if !waitForSequences(p.ctx, predecessors) || !p.membership.lease.client.waitForScheduler(p.ctx) {
 		return
 	}
 	m := p.membership
@@ -56,6 +63,26 @@ func (p *preparation) prepareShard(predecessors []*callbackSequence) {
 		m.lastPreparedTime.Store(&now)
 	}
 	m.reporter.addResult(m, &wire.ReportPreparationsRequest_Result{Shard: uint32(p.shard), Id: p.id, Failed: err != nil})
+}
+
+// waitForScheduler slows the starts of preparations with the square of the scheduler's delay. Hundreds of them that
+// compute would otherwise delay each step of a release or a renewal by seconds. It returns false if ctx has ended.
+func (c *Client) waitForScheduler(ctx context.Context) bool {
+	select {
+	case c.schedulerSlots <- struct{}{}:
+		defer func() { <-c.schedulerSlots }()
+	case <-ctx.Done():
+		return false
+	}
+	startTime := time.Now()
+	runtime.Gosched()
+	if sliceCount := time.Since(startTime) / schedulerTimeSlice; sliceCount > 0 {
+		select {
+		case <-time.After(min(sliceCount*sliceCount*schedulerTimeSlice, maxPreparationDelay)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // getRemainingTime returns what is left of PreparationTimeout. As in the set, each completed preparation restarts it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -211,4 +212,30 @@ func TestStandbysTakeOverWithTheirPreparedState(t *testing.T) {
 	checkNoError(t, first.Leave(background))
 	waitForShardCount(t, second, shardCount)
 	checkEqual(t, "the number of acquisitions without a preparation", coldCount.Load(), shardCount)
+}
+
+func TestPreparationsThatComputeStartGradually(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	namespace := connectTo(t, Config{Endpoints: []string{"127.0.0.1:1"}})
+	var startedCount atomic.Int32
+	listener := &ShardListener{OnPrepare: func(ctx context.Context, _ int) error {
+		startedCount.Add(1)
+		for {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+		}
+	}}
+	ctx, cancel := context.WithCancel(background)
+	defer cancel()
+	m := &ShardMembership{lease: &lease{client: namespace.client, channel: namespace.channel}, listener: listener, activeCtx: ctx}
+	for shard := range 100 {
+		m.startPreparation(shard, 1)
+	}
+	waitUntil(t, "3 preparations", func() bool { return startedCount.Load() >= 3 })
+	// Each runnable goroutine runs before this returns.
+	runtime.Gosched()
+	if count := startedCount.Load(); count > 30 {
+		t.Errorf("startedCount=%d, expected at most 30", count)
+	}
 }
