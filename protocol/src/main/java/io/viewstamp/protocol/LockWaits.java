@@ -33,6 +33,11 @@ public final class LockWaits {
                         .build();
     }
 
+    /** Returns true if {@code request} states that all earlier holders have stopped, which leaves no wait that a node could ignore. */
+    public static boolean isWaived(AdminRequestOrBuilder request) {
+        return request.hasLockWait() && request.getLockWait().getWaitMillis() == 0;
+    }
+
     /** Returns a wait that ends no earlier than either argument. */
     public static LockWaitInfo combineWaits(LockWaitInfo first, LockWaitInfo second) {
         long ttlMillis = Math.max(getInheritedTtlMillis(first), getInheritedTtlMillis(second));

@@ -149,7 +149,7 @@ public final class DefaultAdmin implements Admin {
 
     @Override
     public AdminResponse call(AdminRequest.Builder request) {
-        if (request.hasLockWait()) {
+        if (request.hasLockWait() && !LockWaits.isWaived(request)) {
             requireLockWaitSupport();
         }
         if (!Configurations.isEmpty(request.getCreateNamespace().getConfiguration())) {
@@ -174,7 +174,7 @@ public final class DefaultAdmin implements Admin {
 
     private void requireLockWaitSupport() {
         ClusterStatus status = getLocalStatus();
-        requireNodeLevel(status, "a lock wait", FeatureLevel.STATED_LOCK_WAIT);
+        requireNodeLevel(status, "a lock wait above 0", FeatureLevel.STATED_LOCK_WAIT);
         List<String> removedMembers = status.getNodesList().stream()
                 .filter(node -> node.getFeatureLevel() < FeatureLevel.STATED_LOCK_WAIT)
                 .map(NodeStatus::getName)
@@ -319,20 +319,23 @@ public final class DefaultAdmin implements Admin {
         BackupProgress total = verified.total();
         AdminRequest.Builder finishRequest = createRequest(lockWait);
         if (lockWait != null) {
-            // Both checks are repeated after the import.
-            requireLockWaitSupport();
+            // The catalog repeats this check after the import.
             checkLockWait(file, verified.source(), lockWait);
         }
+        if (verified.settings().getShardSetsCount() > 0) {
+            requireNodeLevel(getLocalStatus(), "a restore of shard sets", FeatureLevel.STORED_SETTINGS);
+        }
         progress.accept(new BackupProgress(total.revision(), 0, 0));
-        long groupId = createNamespace(CreateNamespaceRequest.newBuilder()
-                        .setNamespace(name)
-                        .setReplicaCount(replicaCount)
-                        .setQuotaBytes(chooseQuotaBytes(verified))
-                        .setConfiguration(chooseConfiguration(verified))
-                        .setRestore(true)
-                        .setRestoredKeyCount(total.keyCount())
-                        .setRestoredBytes(total.byteCount())
-                        .build())
+        long groupId = call(createRequest(lockWait)
+                        .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                                .setNamespace(name)
+                                .setReplicaCount(replicaCount)
+                                .setQuotaBytes(chooseQuotaBytes(verified))
+                                .setConfiguration(chooseConfiguration(verified))
+                                .setRestore(true)
+                                .setRestoredKeyCount(total.keyCount())
+                                .setRestoredBytes(total.byteCount())))
+                .getRoute()
                 .getGroupId();
         try {
             BackupFile.Summary imported = importKeys(name, groupId, file, total, progress);

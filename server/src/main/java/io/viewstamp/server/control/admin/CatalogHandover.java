@@ -1,6 +1,7 @@
 package io.viewstamp.server.control.admin;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
@@ -13,12 +14,12 @@ final class CatalogHandover {
     private CatalogHandover() {}
 
     static CompletableFuture<?> ensureUpgradedPrimary(
-            ControlContext context, PlacementCommands placementCommands, long deadlineNanos) {
+            ControlContext context, PlacementCommands placementCommands, AdminRequest request, long deadlineNanos) {
         GroupDescriptor catalog = context.requireCatalog();
         if (catalog.members().stream().allMatch(node -> OutdatedNodes.supportsCompleteRecovery(context, node))) {
             return Futures.completeEmpty();
         }
-        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        OutdatedNodes.requireReplacementSupport(context, request);
         return placementCommands.confirmServing(catalog, deadlineNanos).thenCompose(serving -> {
             if (OutdatedNodes.supportsCompleteRecovery(context, serving.primary())) {
                 return Futures.completeEmpty();

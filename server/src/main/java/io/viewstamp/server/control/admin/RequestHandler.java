@@ -446,7 +446,8 @@ public final class RequestHandler {
         Arguments.checkNamespace(namespace);
         return catalogRecovery
                 .recoverIfLost(deadlineNanos)
-                .thenCompose(_ -> CatalogHandover.ensureUpgradedPrimary(context, placementCommands, deadlineNanos))
+                .thenCompose(
+                        _ -> CatalogHandover.ensureUpgradedPrimary(context, placementCommands, request, deadlineNanos))
                 .thenCompose(_ -> runOnName(
                         request,
                         namespace,

@@ -7,6 +7,7 @@ import io.viewstamp.management.Member;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.LockWaits;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.Arguments;
@@ -207,7 +208,7 @@ public final class CatalogClient {
                         FailureCode.UNAVAILABLE,
                         "the feature_level of the catalog's primary " + primary + " is not known yet");
             }
-            if (member.featureLevel() < FeatureLevel.STATED_LOCK_WAIT) {
+            if (member.featureLevel() < FeatureLevel.STATED_LOCK_WAIT && !LockWaits.isWaived(request)) {
                 OutdatedNodes.requireLockWaitSupport(
                         context, outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
             }

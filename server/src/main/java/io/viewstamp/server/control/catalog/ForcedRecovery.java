@@ -146,7 +146,7 @@ final class ForcedRecovery {
                     "namespace " + entry.namespace() + " was recovered by this request, and has been replaced since");
         }
         RequestHistory.checkBinding(entry, request, FailureCode.FAILED_PRECONDITION);
-        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        OutdatedNodes.requireReplacementSupport(context, request);
         GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
         return checkNotServing(context, oldGroup)
                 .thenCompose(_ -> ClusterStatusQuery.collect(context, List.of(oldGroup.groupId())))
@@ -204,8 +204,7 @@ final class ForcedRecovery {
                         quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes,
                         configuration)
                 .thenCompose(started -> {
-                    CompletableFuture<Entry> copied =
-                            copySurvivor(oldGroup, survivor, request.getRecoveryChoice(), started);
+                    CompletableFuture<Entry> copied = copySurvivor(oldGroup, survivor, request, started);
                     return lifecycle
                             .abortOnFailure(started, copied.thenApply(_ -> Empty.getDefaultInstance()))
                             .thenCompose(_ -> copied);
@@ -253,6 +252,7 @@ final class ForcedRecovery {
     private static CompletableFuture<Optional<Survivor>> findSurvivor(
             ControlContext context, GroupDescriptor group, ClusterStatusQuery survey) {
         checkNoPrimary(group, survey);
+        RecoveryChecks.checkMemberLevels(context, group, survey);
         return checkAbsentMembers(context, group, survey)
                 .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
                 .thenApply(ranking -> selectSurvivor(context, group, survey, ranking));
@@ -343,20 +343,21 @@ final class ForcedRecovery {
      * the settings of the activation.
      */
     private CompletableFuture<Entry> copySurvivor(
-            GroupDescriptor oldGroup, Optional<Survivor> survivor, RecoveryChoice choice, Entry started) {
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, AdminRequest request, Entry started) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
         ExportKeys.Builder export =
                 ExportKeys.newBuilder().setGroupId(oldGroup.groupId()).setTargetGroupId(pending.getGroupId());
-        if (choice.getDropUncommitted()) {
+        if (request.getRecoveryChoice().getDropUncommitted()) {
             survivor.ifPresent(source -> export.setLastOpNumber(source.commitNumber()));
         }
         return survivor.map(source -> copyKeys(source.node(), export, target))
                 .orElseGet(() -> CompletableFuture.completedFuture(NamespaceSettings.getDefaultInstance()))
                 .thenCompose(settings -> {
                     Entry configured = applySettings(started, settings);
+                    RecoveryChecks.checkImportable(context, settings);
                     return lifecycle
-                            .awaitLockWaitSupport(configured)
+                            .awaitReplacementSupport(configured, request)
                             .thenCompose(_ -> importAll(
                                     SettingsImports.createRequests(settings).iterator(), target))
                             .thenCompose(_ -> endGroup(oldGroup, survivor, pending.getGroupId()))

@@ -116,7 +116,7 @@ final class NamespaceDeletion {
 
     /** A deletion that cannot proceed is not recorded, so it cannot take effect long after its caller's timeout. */
     private CompletableFuture<Empty> checkDeletable(Entry entry, AdminRequest request, long deadlineNanos) {
-        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        OutdatedNodes.requireReplacementSupport(context, request);
         GroupDescriptor group = lifecycle.publishActiveGroup(entry);
         CompletableFuture<NamespaceInfo> serving = new GroupClient(context, group)
                 .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS));
@@ -138,7 +138,7 @@ final class NamespaceDeletion {
                             SuccessorWaits.computeAfterLoss(entry, info)
                                     .lockWait()
                                     .getKnownTtlMillis());
-                    return checkCatalogLevel();
+                    return LockWaits.isWaived(request) ? Futures.completeEmpty() : checkCatalogLevel();
                 });
     }
 
@@ -223,8 +223,15 @@ final class NamespaceDeletion {
             }
             return active.hasSeal()
                     ? awaitGrantExpiry(current)
-                    : checkCatalogLevel().thenCompose(_ -> sealGroups(current)).thenCompose(this::awaitGrantExpiry);
+                    : (isWaitWaived(current) ? Futures.completeEmpty() : checkCatalogLevel())
+                            .thenCompose(_ -> sealGroups(current))
+                            .thenCompose(this::awaitGrantExpiry);
         });
+    }
+
+    private static boolean isWaitWaived(Entry entry) {
+        ActiveGroup active = entry.record().getActive();
+        return active.hasDeletionStatement() && active.getDeletionStatement().getWaitMillis() == 0;
     }
 
     /** Includes the groups that a lost catalog has left under the name, or one of them would take it over. */
@@ -258,11 +265,14 @@ final class NamespaceDeletion {
             lockWait = LockWaits.createRunning(
                     active.getDeletionStatement().getWaitMillis(), LockWaits.getInheritedTtlMillis(lockWait));
         }
-        // A lost catalog may have given out the exemption of an inherited group already.
+        // A lost catalog may have given out the exemption of an inherited group already, and release 0.3.0 would never
+        // clear one.
         Seal.Builder seal = Seal.newBuilder()
                 .setRevision(end.revision())
                 .setEstimated(!end.isSealed())
-                .setCoversAllHolders(end.isSealed() && !store.isInherited(active.getGroupId()));
+                .setCoversAllHolders(end.isSealed()
+                        && !store.isInherited(active.getGroupId())
+                        && OutdatedNodes.hasLockWaitSupport(context));
         long waitMillis = end.waits().grantDelayMillis();
         if (lockWait.getState() == LockWaitInfo.State.UNSTATED
                 || lockWait.getWaitMillis() > Limits.MAX_DELETION_WAIT_MILLIS) {
@@ -284,7 +294,7 @@ final class NamespaceDeletion {
                                 ? completedFuture(CommandResult.getDefaultInstance())
                                 : CompletableFuture.failedFuture(failure));
         CompletableFuture<GroupEnd> seal = Futures.recover(
-                activated.thenCompose(_ -> writeSeal(group)),
+                activated.thenCompose(_ -> writeSeal(entry, group)),
                 failure -> requireLost(group, _ -> failure).thenApply(survey -> estimateEnd(entry, group, survey)));
         return Futures.explainFailure(
                 seal,
@@ -294,17 +304,23 @@ final class NamespaceDeletion {
 
     private CompletableFuture<GroupEnd> sealEarlierGroup(Entry entry, GroupDescriptor group) {
         return Futures.recover(
-                writeSeal(group),
+                writeSeal(entry, group),
                 _ -> ClusterStatusQuery.collect(context, List.of(group.groupId()))
                         .thenApply(survey -> estimateEnd(entry, group, survey)));
     }
 
     /** The seal stops the group by its own log, so that no partition can leave it serving beside a successor. */
-    private CompletableFuture<GroupEnd> writeSeal(GroupDescriptor group) {
+    private CompletableFuture<GroupEnd> writeSeal(Entry entry, GroupDescriptor group) {
         return lifecycle
                 .writeToGroup(group, Command.newBuilder().setSeal(Empty.getDefaultInstance()))
                 .thenApply(CommandResult::getNamespaceInfo)
                 .thenApply(info -> {
+                    if (!info.hasLongestElectionTtlMillis() && isWaitWaived(entry)) {
+                        // Release 0.3.0 reports one TTL for leaders and lock holders.
+                        long grantTtlMillis =
+                                Math.min(info.getLongestGrantTtlMillis(), Limits.MAX_CANDIDATE_TTL_MILLIS);
+                        return new GroupEnd(info.getRevision(), new Waits(grantTtlMillis, LockWaits.NONE), true);
+                    }
                     if (!info.hasLongestElectionTtlMillis()) {
                         throw new ControlException(
                                 FailureCode.UNAVAILABLE,

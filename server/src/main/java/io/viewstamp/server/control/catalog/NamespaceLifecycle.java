@@ -111,7 +111,7 @@ final class NamespaceLifecycle {
         }
         RequestHistory.checkBinding(entry, adminRequest, FailureCode.ALREADY_EXISTS);
         if (request.getRestore()) {
-            OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+            OutdatedNodes.requireReplacementSupport(context, adminRequest);
         }
         NamespaceConfiguration configuration = request.getConfiguration();
         if (!Configurations.isEmpty(configuration)) {
@@ -161,7 +161,7 @@ final class NamespaceLifecycle {
                 || !record.getPending().getImporting()) {
             throw createNoRestoreFailure(request.getGroupId());
         }
-        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        OutdatedNodes.requireReplacementSupport(context, adminRequest);
         // A refused statement must not use up the source's exemption.
         Waits inherited = successorWaits.computeInherited(entry);
         SuccessorWaits.checkStatement(
@@ -169,7 +169,7 @@ final class NamespaceLifecycle {
                 Math.max(
                         request.getSource().getLongestTtlMillis(),
                         LockWaits.getInheritedTtlMillis(inherited.lockWait())));
-        return awaitLockWaitSupport(entry)
+        return awaitReplacementSupport(entry, adminRequest)
                 .thenCompose(_ -> request.getIsFromEtcd()
                         ? completedFuture(Waits.afterEtcd(request.getSource().getLongestTtlMillis()))
                         : successorWaits.claimExemption(entry, request.getSource()))
@@ -177,6 +177,15 @@ final class NamespaceLifecycle {
                         entry,
                         computeStartRevision(entry, request.getBackupRevision()),
                         sourceWaits.combineWith(inherited).applyStatement(adminRequest)));
+    }
+
+    /** As {@link #awaitLockWaitSupport(Entry)}, unless the group's level cannot rise and {@code request} leaves it nothing to enforce. */
+    CompletableFuture<Empty> awaitReplacementSupport(Entry entry, AdminRequest request) {
+        return LockWaits.isWaived(request)
+                        && Configurations.isEmpty(entry.record().getPending().getConfiguration())
+                        && !OutdatedNodes.hasLockWaitSupport(context)
+                ? Futures.completeEmpty()
+                : awaitLockWaitSupport(entry);
     }
 
     /** Completes once the pending group of {@code entry} can enforce a wait for locks, and store its configuration. */
@@ -314,6 +323,10 @@ final class NamespaceLifecycle {
                 .setActivation(createActivation(entry.namespace(), pending.getGroupId(), waits)
                         .setStartRevision(startRevision)
                         .setQuotaBytes(pending.getQuotaBytes()));
+        if (waits.lockWait().equals(LockWaits.NONE) && !OutdatedNodes.hasLockWaitSupport(context)) {
+            // The group's level lacks this field. Its leased keys wait as long as its elections.
+            active.getActivationBuilder().clearLockWait();
+        }
         if (!Configurations.isEmpty(pending.getConfiguration())) {
             active.getActivationBuilder().setConfiguration(pending.getConfiguration());
         }

@@ -30,7 +30,7 @@ public final class RecoveryPreviews {
 
     /** Runs on any node, and needs no catalog. */
     public static CompletableFuture<RecoveryPreview> createPreview(ControlContext context, GroupDescriptor group) {
-        OutdatedNodes.requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        OutdatedNodes.requireNoUnsupportedNode(context, "a forced recovery");
         List<Long> groupIds = List.of(group.groupId());
         return ClusterStatusQuery.collect(context, groupIds)
                 // A primary that has just lost its majority takes a moment to step down.

@@ -2,6 +2,7 @@ package io.viewstamp.server.control.cluster;
 
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.LockWaits;
@@ -30,14 +31,19 @@ public final class OutdatedNodes {
     }
 
     /**
-     * Fails unless every node that is not removed, and every member of the catalog, enforces a stated wait for locks. Release
+     * Returns true if every node that is not removed, and every member of the catalog, enforces a stated wait for locks. Release
      * 0.3.0 would guess one, and a removed member can return and become the catalog's primary.
      */
+    public static boolean hasLockWaitSupport(ControlContext context) {
+        return selectOutdatedNodes(context.directory().getMembers(), FeatureLevel.STATED_LOCK_WAIT).stream()
+                .noneMatch(node -> node.intent() != NodeIntent.REMOVED
+                        || context.requireCatalog().members().contains(node.name()));
+    }
+
+    /** Fails without {@link #hasLockWaitSupport}. */
     public static void requireLockWaitSupport(ControlContext context, FailureCode failureCode) {
-        int minLevel = Math.min(
-                FeatureLevel.STATED_LOCK_WAIT,
-                context.requireMember(context.identity().name()).featureLevel());
-        requireMinLevel(context, "a deletion, restore or forced recovery", minLevel, failureCode);
+        int minLevel = getLockWaitLevel(context);
+        requireMinLevel(context, "a deletion, restore or forced recovery without --lock-wait 0", minLevel, failureCode);
         List<String> removedMembers = selectOutdatedNodes(context.directory().getMembers(), minLevel).stream()
                 .map(Member::name)
                 .filter(context.requireCatalog().members()::contains)
@@ -45,6 +51,29 @@ public final class OutdatedNodes {
         if (!removedMembers.isEmpty()) {
             throw new ControlException(failureCode, LockWaits.describeOutdatedCatalogMembers(removedMembers));
         }
+    }
+
+    /** Fails if the nodes cannot safely run {@code request}, which deletes or replaces a group. */
+    public static void requireReplacementSupport(ControlContext context, AdminRequest request) {
+        if (LockWaits.isWaived(request)) {
+            requireNoUnsupportedNode(context, "a deletion, restore or forced recovery");
+        } else {
+            requireLockWaitSupport(context, FailureCode.FAILED_PRECONDITION);
+        }
+    }
+
+    /** Returns true if {@code node} runs release 0.3.0, unlike this node, and is not removed. */
+    public static boolean lacksLockWaits(ControlContext context, String node) {
+        Member member = context.directory().findMember(node);
+        return member != null
+                && member.intent() != NodeIntent.REMOVED
+                && member.featureLevel() < getLockWaitLevel(context);
+    }
+
+    private static int getLockWaitLevel(ControlContext context) {
+        return Math.min(
+                FeatureLevel.STATED_LOCK_WAIT,
+                context.requireMember(context.identity().name()).featureLevel());
     }
 
     /**

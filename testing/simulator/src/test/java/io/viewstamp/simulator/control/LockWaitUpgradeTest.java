@@ -8,6 +8,7 @@ import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,70 @@ class LockWaitUpgradeTest {
                 "the catalog has the current level",
                 () -> cluster.getStatus("n1").getCatalog().getFeatureLevel() == FeatureLevel.CURRENT);
         cluster.run("n1", Requests.delete("orders"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, n1", "n1, n2", "n2, n1"})
+    void waitOfZeroNeedsNoUpgrade(String outdatedNode, String catalogPrimary) {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, outdatedNode);
+        LockClient client = new LockClient(cluster);
+        cluster.run("n3", Requests.transferPrimary("_catalog", catalogPrimary));
+        long deletedId = cluster.run("n3", Requests.create("orders")).getRoute().getGroupId();
+        long token = cluster.campaign(deletedId, 20_000);
+        long grantMillis = cluster.getNowMillis();
+
+        AdminRequest.Builder deletion = Requests.delete("orders").setTimeoutMillis(60_000);
+        deletion.getLockWaitBuilder().setOverridesKnownTtl(true);
+        cluster.run("n3", deletion);
+        assertThat(cluster.getNowMillis() - grantMillis).isGreaterThan(20_000);
+
+        AdminRequest.Builder finish = AdminRequest.newBuilder().setLockWait(createStatement(0));
+        long groupId = cluster.run("n3", Requests.startRestore("orders").setLockWait(createStatement(0)))
+                .getRoute()
+                .getGroupId();
+        finish.getFinishRestoreBuilder().setNamespace("orders").setGroupId(groupId);
+        cluster.run("n3", finish);
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        cluster.runForMillis(65_000);
+        assertThat(cluster.campaign(groupId, 1_000)).isGreaterThan(token);
+        client.requireLock(groupId, 1_000);
+    }
+
+    @Test
+    void forcedRecoveryWithAWaitOfZeroNeedsOnlyAnUpgradedSurvivor() {
+        ScriptedCluster cluster = loseMajorityDuringUpgrade();
+        cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION);
+
+        long groupId = cluster.run(
+                        "n1", Requests.forceRecoveryOfWholeLog("orders").setLockWait(createStatement(0)))
+                .getRoute()
+                .getGroupId();
+
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "While a node runs 0.3.0, a replacement with a lock wait above 0 or with settings of shard sets is refused")
+    void forcedRecoveryWithALongerWaitNeedsNoUpgrade() {
+        loseMajorityDuringUpgrade()
+                .run("n1", Requests.forceRecoveryOfWholeLog("orders").setLockWait(createStatement(5_000)));
+    }
+
+    /** The catalog's primary n3 runs the oldest supported release, and the survivor is n1. */
+    private static ScriptedCluster loseMajorityDuringUpgrade() {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n3");
+        List.of("n4", "n5").forEach(node -> cluster.addNode(node, List.of("n1")));
+        cluster.runForMillis(3_000);
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n3"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n4", "n5"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        return cluster;
     }
 
     @Test
