@@ -67,8 +67,10 @@ class ReleaseUpgradeTest {
                 public void onReleased(int shard) {}
             };
             for (String worker : List.of("a", "b")) {
-                source.openSession(Duration.ofMinutes(1))
-                        .joinShardSet("jobs", 4, worker, ShardOptions.defaults().withInstanceId(worker), listener);
+                // Release 0.3.0 reveals the count from before a resize only through a member that is limited to it.
+                ShardOptions shardOptions =
+                        ShardOptions.defaults().withInstanceId(worker).withResizeAccepted(worker.equals("a"));
+                source.openSession(Duration.ofMinutes(1)).joinShardSet("jobs", 4, worker, shardOptions, listener);
             }
             admin.setQuota("default", 5_000_000);
             source.getShardSetAdmin("jobs").resize(6);
