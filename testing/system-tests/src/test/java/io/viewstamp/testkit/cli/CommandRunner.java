@@ -51,6 +51,10 @@ final class CommandRunner implements AutoCloseable {
         environment = Map.of("VIEWSTAMP_ENDPOINTS", String.join(",", endpoints), "VIEWSTAMP_TIMEOUT", "30s");
     }
 
+    String getEndpoints() {
+        return environment.get("VIEWSTAMP_ENDPOINTS");
+    }
+
     /** Splits commandLine at spaces. */
     Outcome run(String commandLine) {
         return runWithInput(ByteString.EMPTY, commandLine.split(" ", -1));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.NamespaceSettings;
 import io.viewstamp.server.Server;
 import io.viewstamp.testkit.cluster.FileTrees;
 import io.viewstamp.testkit.cluster.PortAllocator;
@@ -71,12 +73,15 @@ class ReleaseFixtureTest {
             assertThat(getEntries(cli.run("list --json -n at-revision").getText()))
                     .isEqualTo(getEntries(lines.get(1)));
             assertThat(getEntries(cli.run("list --json -n at-end").getText())).isEqualTo(getEntries(lines.get(2)));
-            for (String namespace : List.of("default", "restored", "copy", "at-end")) {
-                assertThat(cli.run("namespace set-quota --json " + namespace)
-                                .getJson()
-                                .get("quota_bytes")
-                                .asLong())
-                        .isEqualTo(123_456_789);
+            try (ViewstampClient client = ViewstampClient.connect(cli.getEndpoints())) {
+                for (String namespace : List.of("default", "restored", "copy", "at-end")) {
+                    NamespaceSettings settings = client.getAdmin().getSettings(namespace);
+                    assertThat(settings.getQuotaBytes()).isEqualTo(123_456_789);
+                    assertThat(settings.getShardSetsList())
+                            .map(shardSet -> shardSet.getShardSet() + "="
+                                    + shardSet.getSettings().getMaxMoves())
+                            .containsExactly("logged-routes=7");
+                }
             }
         });
     }
