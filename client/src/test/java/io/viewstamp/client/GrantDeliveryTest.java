@@ -183,6 +183,20 @@ class GrantDeliveryTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
+    void missingRightsEndASessionOnlyAfterATtl() {
+        var unused = session.campaignAsync("e", "worker");
+        a.takeCommand(CAMPAIGN).respondWithRevision(9);
+        cluster.renewsSessions = false;
+        for (int refusalCount = 0; refusalCount < 4; refusalCount++) {
+            assertThat(session.isOpen()).isTrue();
+            cluster.takeFromAllNodes(WATCH_GRANTS).forEach(stream -> stream.reject(FailureCode.PERMISSION_DENIED));
+            loop.advanceMillis(3000);
+        }
+
+        assertThat(session.isOpen()).isFalse();
+    }
+
+    @Test
     void burstOfRefusedStreamsCountsAsOneRefusal() {
         for (int index = 0; index < 10; index++) {
             var unused = session.campaignAsync("e" + index, "worker");

@@ -412,7 +412,7 @@ public final class DefaultSession implements Session {
                         : Failures.create(FailureCode.SESSION_NOT_FOUND, failure.getMessage()));
     }
 
-    private static boolean isSessionGone(Failure failure) {
+    static boolean isSessionGone(Failure failure) {
         return failure.getCode() == FailureCode.SESSION_NOT_FOUND
                 || failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND;
     }

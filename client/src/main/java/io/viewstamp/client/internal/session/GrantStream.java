@@ -81,12 +81,19 @@ final class GrantStream implements Completion {
             refusalCount++;
             nextCountedRefusalNanos = nowNanos + session.getTtlNanos() / (MAX_REFUSAL_COUNT + 1);
         }
-        // A member at its limit of streams, as after a failover, still has the session.
-        if (failure.getCode() == FailureCode.LIMIT_EXCEEDED && refusalCount <= MAX_REFUSAL_COUNT) {
-            call = null;
-            reopenNanos = 0;
-        } else {
+        if (DefaultSession.isSessionGone(failure) || refusalCount > MAX_REFUSAL_COUNT) {
             session.end(LossReason.SESSION_ENDED, failure);
+            return;
+        }
+        call = null;
+        reopenNanos = 0;
+        // The next renewal reopens the stream if it is needed, but only a limit of streams is sure to let renewals
+        // pass.
+        if (failure.getCode() != FailureCode.LIMIT_EXCEEDED) {
+            session.getContext()
+                    .getRuntime()
+                    .getLoop()
+                    .schedule(session::openGrantStream, session.getTtlNanos() / MAX_REFUSAL_COUNT);
         }
     }
 }
