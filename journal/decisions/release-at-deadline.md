@@ -34,6 +34,9 @@ Each step also served another purpose: routing, the order of callbacks, or the a
 Serial callbacks promise that no two overlap, and the calls of one shard promise the same. A release cannot both start at once and wait for a running callback. So it waits for its own `onAcquired` and,
 with serial callbacks, for the one callback that is running. It overtakes all queued ones. `isOwner`, and `waitUntilLost` under `runWorker`, do not wait at all.
 
+For the same reason, the shards behind a hung serial callback cannot move: that needs either a second callback beside it, or a move without `onReleased`. Both limits have an expected-failure test,
+`ShardRejoinTest.serialReleaseStartsBesideARunningPreparation` and `ShardCallbackTest.releasesBehindAHungSerialCallbackMove`.
+
 ## Cost
 
 - A listener with parallel callbacks that relied on a single-threaded `callbackExecutor` for mutual exclusion can now see a loss on a second thread.

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -194,6 +195,23 @@ class ShardCallbackTest extends ScriptedTest {
         assertThat(takeResignations()).containsExactly("s/1", "s/2");
         executor.runDeferredTask();
         assertThat(calls).containsExactly("acquired 0", "released 0 DEADLINE_PASSED");
+    }
+
+    @Test
+    @ExpectedFailure("The shards whose releases are queued behind a hung serial callback stay unserved")
+    void releasesBehindAHungSerialCallbackMove() {
+        Member member = joinSet("w", SERIAL, listener, 10, 0, 1);
+        executor.deferNextTask();
+        member.grants().respond(createGrant("s/0", 10, true));
+        member.grants().respond(createGrant("s/1", 10, true));
+        loop.advanceMillis(30_000);
+        takeResignations();
+
+        loop.advanceMillis(120_000);
+
+        assertThat(cluster.takeFromAllNodes(Request.BodyCase.WRITE))
+                .extracting(write -> write.getCommand().getResign().getElection())
+                .contains("s/1");
     }
 
     @ParameterizedTest

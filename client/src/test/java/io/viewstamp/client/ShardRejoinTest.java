@@ -14,6 +14,7 @@ import io.viewstamp.protocol.PreparationList;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -203,6 +204,19 @@ class ShardRejoinTest extends ScriptedTest {
         executor.runDeferredTask();
 
         assertThat(calls).containsExactly("acquired 0", "acquired 1", "lost 0", "acquired 2");
+    }
+
+    @Test
+    @ExpectedFailure("With serial callbacks, the release after a loss waits for a running callback of another shard")
+    void serialReleaseStartsBesideARunningPreparation() {
+        options = options.withParallelCallbacks(false);
+        Member member = joinWithShard();
+        executor.deferNextTask();
+        requestPreparation(member, 1);
+
+        member.grants().reject(FailureCode.SESSION_NOT_FOUND);
+
+        assertThat(calls).contains("lost 0");
     }
 
     @Test

@@ -40,7 +40,12 @@ public final class DefaultLeadership implements Leadership {
         /** Runs on the listener executor, after the loss callbacks. */
         default void stopWork(LossReason reason) {}
 
-        /** Runs on the loop after {@link #stopWork}, also if the release has started without waiting for it. */
+        /** Runs {@code task}, on any thread, once the work that outlasts {@link #stopWork} has ended. */
+        default void runAfterWork(Runnable task) {
+            task.run();
+        }
+
+        /** Runs on the loop after {@link #runAfterWork}, also if the release has started without waiting for it. */
         default void onWorkStopped() {}
 
         /** Runs on the loop once the application has stopped; must cause {@code released} to fire. */
@@ -207,7 +212,7 @@ public final class DefaultLeadership implements Leadership {
                 callbacks.forEach(callback ->
                         SerialExecutor.runListener(() -> callback.accept(holder.getReportedReason(getLossReason()))));
                 SerialExecutor.runListener(() -> holder.stopWork(getLoss().reason()));
-                context.runOnLoop(this::finishWork);
+                holder.runAfterWork(() -> context.runOnLoop(this::finishWork));
             });
         }
     }

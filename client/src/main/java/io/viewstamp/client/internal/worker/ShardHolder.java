@@ -18,6 +18,7 @@ import io.viewstamp.client.internal.session.DefaultLeadership;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.ShardResignReason;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -72,6 +73,9 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     private long queuedNanos;
 
     private boolean isReleasing;
+
+    /** Completes when the handler of {@code runWorker} has returned. Null without one. */
+    private volatile @Nullable CompletableFuture<Void> handlerReturned;
 
     /** NaN until the application reports one, from any thread. */
     private volatile float load = Float.NaN;
@@ -230,6 +234,21 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         }
     }
 
+    /** Makes the release wait for {@code returned}, without holding a thread. Call this in {@code onAcquired}. */
+    void setHandlerReturned(CompletableFuture<Void> returned) {
+        handlerReturned = returned;
+    }
+
+    @Override
+    public void runAfterWork(Runnable task) {
+        CompletableFuture<Void> returned = handlerReturned;
+        if (returned == null) {
+            task.run();
+        } else {
+            var unused = returned.thenRun(task);
+        }
+    }
+
     /** A handoff may have become a loss while its callback was queued. */
     @Override
     public LossReason getReportedReason(LossReason reason) {
@@ -313,8 +332,10 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         long deadlineNanos;
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
         synchronized (queue) {
-            boolean isForced = isForcible && queue.isRunningCallbackOf(this);
-            deadlineNanos = Math.max(queuedNanos, queue.getLastProgressNanos())
+            // A handler learns of the loss at once, and waits in no queue.
+            boolean isHandlerRunning = handlerReturned != null && !handlerReturned.isDone();
+            boolean isForced = isForcible && (isHandlerRunning || queue.isRunningCallbackOf(this));
+            deadlineNanos = (isHandlerRunning ? queuedNanos : Math.max(queuedNanos, queue.getLastProgressNanos()))
                     + (isForced ? getReleaseTimeoutNanos() : getHangTimeoutNanos());
             if (isForced && nowNanos >= deadlineNanos) {
                 fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
@@ -343,7 +364,9 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
                         ownership,
                         membership.getOptions().getReleaseTimeout());
         ownership.startRelease();
-        queue.listOwners().forEach(ShardCallbackQueue.Owner::onQueueBlocked);
+        if (queue.isRunningOverdueCallback()) {
+            queue.listOwners().forEach(ShardCallbackQueue.Owner::onQueueBlocked);
+        }
     }
 
     private void reportHang() {

@@ -65,11 +65,7 @@ final class ShardTask implements OwnedShard {
         Thread thread = new Thread(() -> runHandler(handler), "viewstamp-shard-" + getIndex());
         thread.setDaemon(true);
         thread.start();
-    }
-
-    /** Must follow the loss. An interrupt does not end the wait, because the shard moves after it. */
-    void waitForHandler() {
-        finished.join();
+        holder.setHandlerReturned(finished);
     }
 
     private void runHandler(ShardHandler handler) {

@@ -12,8 +12,6 @@ import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.spi.IoThreads;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +22,6 @@ public final class WorkerRunner implements ShardListener {
     private final Namespace namespace;
     private final ClientContext context;
     private final ShardHandler handler;
-    private final Map<Integer, ShardTask> tasksByShard = new ConcurrentHashMap<>();
 
     /** Gets a permit at the end of a session and at a replacement. */
     private final Semaphore changes = new Semaphore(0);
@@ -81,18 +78,12 @@ public final class WorkerRunner implements ShardListener {
 
     @Override
     public void onAcquired(int shard, long token) {
-        ShardTask task = new ShardTask((ShardHolder) ShardCallbackQueue.getCurrentOwner(), namespace);
-        task.startHandler(handler);
-        tasksByShard.put(shard, task);
+        new ShardTask((ShardHolder) ShardCallbackQueue.getCurrentOwner(), namespace).startHandler(handler);
     }
 
+    /** The grant wakes its handler and waits for it. The handler's last calls may need this thread. */
     @Override
-    public void onReleased(int shard) {
-        ShardTask task = tasksByShard.remove(shard);
-        if (task != null) {
-            task.waitForHandler();
-        }
-    }
+    public void onReleased(int shard) {}
 
     @Override
     public void onReplaced() {

@@ -19,6 +19,9 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
@@ -26,11 +29,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link Namespace#runWorker} against a node process. */
 @Timeout(120)
 class RunWorkerTest {
     private static final Duration TTL = Duration.ofSeconds(5);
+
+    /** No stall of the machine ends such a session. */
+    private static final Duration LONG_TTL = Duration.ofSeconds(60);
 
     private static LocalCluster cluster;
 
@@ -91,6 +99,51 @@ class RunWorkerTest {
         result.get();
     }
 
+    /** Each handler stops only after the other has learned of its loss, and then needs the executor for its last write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppingHandlersHoldNoThreadOfTheExecutor(boolean isDirect) throws Exception {
+        CountDownLatch servingHandlers = new CountDownLatch(2);
+        BlockingQueue<Long> lastRevisions = new LinkedBlockingQueue<>();
+        ExecutorService singleThread =
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+        ViewstampClient boundedClient = cluster.newClientBuilder()
+                .timeout(Duration.ofSeconds(60))
+                .callbackExecutor(isDirect ? Runnable::run : singleThread)
+                .build();
+        FutureTask<Boolean> result = startWorker(boundedClient, 2, LONG_TTL, ShardOptions.defaults(), shard -> {
+            grants.add(shard);
+            shard.waitUntilLost(Duration.ofHours(1));
+            servingHandlers.countDown();
+            servingHandlers.await();
+            lastRevisions.add(shard.getNamespace().putAsync(shardSet, "").join());
+        });
+        grants.take();
+        grants.take();
+
+        boundedClient.closeAsync().get();
+
+        result.get();
+        assertThat(lastRevisions).hasSize(2);
+        singleThread.shutdown();
+    }
+
+    @Test
+    void handlerThatOutlastsTheReleaseTimeoutLosesItsShard() throws Exception {
+        CountDownLatch unblocked = new CountDownLatch(1);
+        var _ = startWorker(
+                client, 1, LONG_TTL, ShardOptions.defaults().withReleaseTimeout(Duration.ofMillis(200)), shard -> {
+                    grants.add(shard);
+                    unblocked.await();
+                });
+        grants.take();
+
+        client.close();
+
+        assertThat(observer.getLeader(shardSet + "/0")).isEmpty();
+        unblocked.countDown();
+    }
+
     @Test
     void failureOfTheFirstJoinEndsTheWorker() throws IOException {
         try (ServerSocket silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
@@ -106,8 +159,13 @@ class RunWorkerTest {
     }
 
     private FutureTask<Boolean> startWorker(ShardHandler handler) {
+        return startWorker(client, 1, TTL, ShardOptions.defaults(), handler);
+    }
+
+    private FutureTask<Boolean> startWorker(
+            ViewstampClient workerClient, int shardCount, Duration ttl, ShardOptions options, ShardHandler handler) {
         FutureTask<Boolean> result = new FutureTask<>(() -> {
-            client.getNamespace("default").runWorker(shardSet, 1, "a", TTL, ShardOptions.defaults(), handler);
+            workerClient.getNamespace("default").runWorker(shardSet, shardCount, "a", ttl, options, handler);
             return true;
         });
         Thread.ofPlatform().daemon().start(result);
