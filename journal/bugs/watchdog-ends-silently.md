@@ -11,7 +11,7 @@ shutting down. If `elect` was killed first, the command ran beside its successor
 within 20 ms, if it has died, and kills the tree at once if it dies while the tree is being ended. The JUnit extension's supervisor, which had
 the same exposure to `SHELLOPTS`, runs with `bash -p`; that change has no test.
 
-**Remains.** If the JVM and the watchdog both get SIGKILL within 20 ms, no process is left to end the command.
+**Remains.** If the JVM and the watchdog both get SIGKILL within 20 ms, no process is left to end the command. [The kernel now ends its process group](command-outlives-killed-watchdog.md).
 
 **Tests.** `ElectTest.terminationSignalToAllProcessesLeavesTheTreeGuarded`, `killedWatchdogIsReplaced` and
 `shellOptionsOfTheCallerDoNotDisableTheWatchdog` failed without the fix.

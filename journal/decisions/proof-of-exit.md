@@ -56,6 +56,32 @@ in place of the token. What remains without a proof is SIGKILL for all processes
 
 When the command crashes, `shards join` sends the report itself, with or without an agent. [The measurements](../experiments/agent-kills.md) give the reason.
 
+## Subprocesses of native clients
+
+A Java worker passed its leadership deadline to a subprocess and was killed. The agent moved its shard, and the subprocess worked for another 6 to 7 s. A library has no reaper, so the agent must find the subprocesses itself.
+
+| Option | Gap |
+|---|---|
+| List the children at the exit | The kernel has already passed them to an ancestor. |
+| Sample the descendants | It misses those of the last interval, and every daemon. It costs a read per thread and sample. |
+| The kernel's process connector | It works only in the first pid and network namespaces. |
+| The client marks itself | Java 17 and Node can set nothing that a subprocess inherits. |
+| Wait for each later orphan or sibling in the cgroup | Needs no right, and is precise for services and containers. Elsewhere unrelated programs would cost the TTL. It is the rule without a marker. |
+| **The agent sets a marker with `prlimit`** | Chosen. Every later descendant inherits it, and nothing is sampled. |
+
+The marker is the soft `RLIMIT_RSS`, because the watchdog uses `RLIMIT_LOCKS`. At the exit, every surviving subprocess is a child of one of the worker's ancestors or below such a child, so the agent reads only the limits of those children.
+It waits on the pidfd of a marked one, and then looks again.
+
+From SIGKILL to the agent's log of the report, in ms: medians of 6 kills, for two alternating runs on four cores at a load average of about 80 on 32.
+
+| Agent | No sibling | 300 siblings |
+|---|---|---|
+| 0.4.0 | 11; 9 | 9; 9 |
+| Listing the children of every thread of each ancestor | 24; 32 | 57; 93 |
+| Only those of the first thread, which adopts the orphans (chosen) | 16; 14 | 47; 49 |
+
+A daemon that had left its parent before the registration has neither the marker nor a link to the worker. Nothing then tells it from an unrelated process, so it stays uncovered.
+
 ## Health checks
 
 `--wait-ready` starts the command before the join. Heartbeats are timed in the JVM and not by the watchdog, and count only the time in which the JVM runs: after its own pause, an answer may lie

@@ -11,9 +11,13 @@ import io.viewstamp.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +86,7 @@ public final class Agent implements AutoCloseable {
         try {
             while (true) {
                 handleEvents();
+                awaitSubprocesses();
                 registrations.removeIf(this::finishRegistration);
                 reporter.probeIfDue(registrations.stream().flatMap(registration -> registration.sessions.stream()));
             }
@@ -123,6 +128,47 @@ public final class Agent implements AutoCloseable {
         registration.hasExited = true;
         registration.pidfd = registration.containerPidfd;
         registration.containerPidfd = CLOSED;
+    }
+
+    /** Makes each proof that is otherwise complete wait for a subprocess, if one is left. Siblings share one scan. */
+    private void awaitSubprocesses() {
+        Map<List<ProcessHandle>, Map<ProcessHandle, Long>> rssLimitsByAncestors = new HashMap<>();
+        Map<ProcessHandle, Subprocesses> registered = new HashMap<>();
+        for (Registration registration : registrations) {
+            Subprocesses subprocesses = registration.subprocesses;
+            if (subprocesses == null || !registration.isExitProven() || registration.sessions.isEmpty()) {
+                continue;
+            }
+            if (registered.isEmpty()) {
+                streamSubprocesses().forEach(other -> registered.put(other.getProcess(), other));
+            }
+            Map<ProcessHandle, Long> rssLimits = rssLimitsByAncestors.computeIfAbsent(
+                    subprocesses.getAncestors(), ProcessFiles::readRssLimitsOfChildren);
+            Optional<ProcessHandle> survivor = subprocesses.takeSurvivor(rssLimits, registered);
+            while (survivor.isPresent() && !tryAwaitExit(registration, survivor.get())) {
+                survivor = subprocesses.takeSurvivor(
+                        ProcessFiles.readRssLimitsOfChildren(subprocesses.getAncestors()), registered);
+            }
+        }
+    }
+
+    /** Returns false if {@code subprocess} has exited already. */
+    private boolean tryAwaitExit(Registration registration, ProcessHandle subprocess) {
+        try {
+            registration.pidfd = system.openPidfd(Math.toIntExact(subprocess.pid()));
+            LOG.info("Process {} has exited; waiting for its subprocess {}", registration.pid, subprocess.pid());
+        } catch (IOException e) {
+            if (!subprocess.isAlive()) {
+                return false;
+            }
+            LOG.warn("Left the sessions of process {} to their TTL, because {}", registration.pid, e.getMessage());
+            releaseRegistration(registration);
+        }
+        return true;
+    }
+
+    private Stream<Subprocesses> streamSubprocesses() {
+        return registrations.stream().flatMap(registration -> Stream.ofNullable(registration.subprocesses));
     }
 
     /** Accepts all pending connections, because each poll takes time for every existing one. */
@@ -221,6 +267,8 @@ public final class Agent implements AutoCloseable {
             registration.awaitedToken = words.get(5);
             int containerPid = verifier.findContainerPid(registration.pid, words.get(3));
             registration.containerPidfd = containerPid == 0 ? CLOSED : system.openPidfd(containerPid);
+        } else {
+            registration.subprocesses = new Subprocesses(system, registration.pid, streamSubprocesses());
         }
         registration.phase = Phase.ACCEPTED;
         system.writeLine(registration.socket, AgentProtocol.ACCEPTED);
@@ -247,7 +295,7 @@ public final class Agent implements AutoCloseable {
             LOG.warn(
                     "Left the sessions of process {} to their TTL, because {}",
                     registration.pid,
-                    registration.hasExited ? "its command may still run" : "it has closed the socket and still runs");
+                    registration.hasExited ? "a subprocess may still run" : "it has closed the socket and still runs");
         }
         releaseRegistration(registration);
         return true;

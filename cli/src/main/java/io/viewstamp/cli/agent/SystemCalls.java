@@ -32,6 +32,7 @@ final class SystemCalls {
     private static final int SO_PEERCRED = 17;
     private static final int UCRED_BYTES = 12;
     private static final int SYS_PIDFD_OPEN = 434;
+    private static final int RLIMIT_RSS = 5;
     private static final int POLLFD_BYTES = 8;
     private static final short POLLIN = 1;
     private static final int EINTR = 4;
@@ -91,6 +92,15 @@ final class SystemCalls {
     /** The descriptor becomes readable when all threads of the process have exited. */
     int openPidfd(int pid) throws IOException {
         return checkResult("pidfd_open", call("syscall", SYS_PIDFD_OPEN, pid));
+    }
+
+    /** Returns false if the process has exited, has a lower hard limit, or is another user's and CAP_SYS_RESOURCE is missing. */
+    boolean setSoftRssLimit(int pid, long limit) {
+        if (call("prlimit", pid, RLIMIT_RSS, 0, buffer.address()) != 0) {
+            return false;
+        }
+        buffer.set(JAVA_LONG, 0, limit);
+        return call("prlimit", pid, RLIMIT_RSS, buffer.address(), 0) == 0;
     }
 
     /** Returns the text that has arrived, which may be empty, or null once the peer has closed its end. */

@@ -21,7 +21,8 @@ import java.util.function.LongSupplier;
 
 /**
  * A command whose process tree cannot outlive a deadline. A separate watchdog process enforces the deadline while
- * this JVM is paused, and kills the tree at once if this JVM dies.
+ * this JVM is paused, and kills the tree at once if this JVM dies. The kernel then kills the command's process group, also
+ * if the watchdog dies too.
  *
  * <p>The JVM adopts the tree if its reaper is killed, so it must start nothing else. Only
  * {@link #signalGroup} and {@link #waitForTreeExit} may be called from a second thread.
@@ -70,6 +71,7 @@ public final class GuardedProcess {
     private final Set<ProcessHandle> inheritedProcesses;
 
     private final Watchdog watchdog;
+    private List<Integer> killPipe;
     private long deadlineNanos;
     private long lastReapNanos = System.nanoTime();
 
@@ -83,6 +85,7 @@ public final class GuardedProcess {
         this.process = process;
         this.sessionLeader = sessionLeader;
         this.inheritedProcesses = inheritedProcesses;
+        this.killPipe = Libc.createKillPipe(sessionLeader.pid());
         this.watchdog = new Watchdog(sessionLeader.pid(), marker, process.pid());
         this.deadlineNanos = deadlineNanos;
         watchdog.setDeadline(deadlineNanos);
@@ -232,6 +235,8 @@ public final class GuardedProcess {
             tree = listTree();
         }
         watchdog.stop();
+        killPipe.forEach(Libc::closeDescriptor);
+        killPipe = List.of();
     }
 
     private List<ProcessHandle> listTree() {

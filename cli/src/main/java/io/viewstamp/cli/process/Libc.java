@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -15,6 +16,12 @@ import java.util.List;
 final class Libc {
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int WNOHANG = 1;
+    private static final int O_ASYNC = 0x2000;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int F_SETFL = 4;
+    private static final int F_SETOWN = 8;
+    private static final int F_SETSIG = 10;
+    private static final int SIGKILL = 9;
 
     private static final MethodHandle KILL = link("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle WAITPID =
@@ -28,7 +35,36 @@ final class Libc {
 
     private static final MethodHandle CHDIR = link("chdir", FunctionDescriptor.of(JAVA_INT, ADDRESS));
 
+    private static final MethodHandle PIPE2 = link("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle FCNTL = link(
+            "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), Linker.Option.firstVariadicArg(2));
+    private static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
     private Libc() {}
+
+    /**
+     * Returns the descriptors of a pipe. When either closes, as at this process's exit, the kernel sends SIGKILL to the
+     * process group {@code groupId}, unless that had ended before this call.
+     */
+    static List<Integer> createKillPipe(long groupId) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment ends = arena.allocate(JAVA_INT, 2);
+            if (call(PIPE2, ends, O_CLOEXEC) != 0) {
+                throw new IOException("pipe2 failed");
+            }
+            List<Integer> descriptors = List.of(ends.getAtIndex(JAVA_INT, 0), ends.getAtIndex(JAVA_INT, 1));
+            for (int descriptor : descriptors) {
+                call(FCNTL, descriptor, F_SETOWN, -Math.toIntExact(groupId));
+                call(FCNTL, descriptor, F_SETSIG, SIGKILL);
+                call(FCNTL, descriptor, F_SETFL, O_ASYNC);
+            }
+            return descriptors;
+        }
+    }
+
+    static void closeDescriptor(int descriptor) {
+        call(CLOSE, descriptor);
+    }
 
     static void changeDirectory(String path) {
         try (Arena arena = Arena.ofConfined()) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * Lists processes through the kernel's lists of children. {@link ProcessHandle#children} instead reads every process of
  * the host, and starts again for as long as their number grows, so its result is late and can be obsolete.
  */
-final class ProcessTree {
+public final class ProcessTree {
     private ProcessTree() {}
 
     /** Returns {@code roots} and their descendants, parents first. It can miss a process whose parent or sibling exits meanwhile. */
@@ -25,7 +25,7 @@ final class ProcessTree {
     }
 
     /** Includes zombies. Orphans that this JVM has adopted are never missed, because they belong to its first thread. */
-    static List<ProcessHandle> listChildren(ProcessHandle parent) {
+    public static List<ProcessHandle> listChildren(ProcessHandle parent) {
         List<ProcessHandle> children = new ArrayList<>();
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + parent.pid() + "/task"))) {
             for (Path thread : threads.toList()) {

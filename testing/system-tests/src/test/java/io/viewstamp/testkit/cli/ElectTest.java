@@ -8,6 +8,7 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -331,6 +332,34 @@ class ElectTest {
         Signal.KILL.sendToProcess(findWatchdogPid(elect));
 
         assertStillGuarded(elect, "replaced", pids);
+    }
+
+    @Test
+    void processGroupEndsIfElectAndAllItsHelpersAreKilled() throws Exception {
+        assertEndsWithoutHelpers("unguarded", "sleep 600 & echo $$ $!; wait");
+    }
+
+    @Test
+    @ExpectedFailure("A daemon of the command outlives SIGKILL for both the supervisor and its watchdog")
+    void daemonEndsIfElectAndAllItsHelpersAreKilled() throws Exception {
+        assertEndsWithoutHelpers("unguarded-daemon", "setsid sh -c 'echo $$; exec sleep 600' & wait");
+    }
+
+    private void assertEndsWithoutHelpers(String election, String script) throws Exception {
+        Process elect = cli.startProcess("elect", election, "--ttl", "6s", "--", "sh", "-c", script);
+        List<Long> pids = readPids(elect);
+        List<ProcessHandle> processes =
+                pids.stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
+        try {
+            Signal.STOP.sendToProcess(elect.pid());
+            Polling.waitUntil("elect to stop", CommandRunner.TIMEOUT, () -> isStopped(elect.pid()));
+            elect.children().forEach(ProcessHandle::destroyForcibly);
+            Signal.KILL.sendToProcess(elect.pid());
+
+            assertEndedBeforeSuccessor(election, pids);
+        } finally {
+            processes.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     @Test

@@ -1,0 +1,101 @@
+package io.viewstamp.cli.agent;
+
+import io.viewstamp.cli.process.ProcessTree;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Recognizes the subprocesses that outlive a registered process, and may still work under its grants. They inherit a
+ * marker that the agent sets: a soft RLIMIT_RSS, which Linux does not enforce. See journal/decisions/proof-of-exit.md.
+ */
+final class Subprocesses {
+    private static final long MIN_MARKER = 1L << 61;
+    private static final int PID_BITS = 22;
+    private static final long START_MILLIS_MASK = (1L << 38) - 1;
+
+    private final ProcessHandle process;
+    private final Instant startTime;
+    private final String cgroup;
+
+    /** The kernel passes each orphan to one of these processes. */
+    private final List<ProcessHandle> ancestors;
+
+    /** A subprocess that registers too has a marker of its own. */
+    private final Set<Long> markers = new HashSet<>();
+
+    /** These may remain listed as zombies. */
+    private final Set<ProcessHandle> awaitedProcesses = new HashSet<>();
+
+    /** False if the agent may not set the limit of some process, such as another user's. */
+    private boolean isMarked = true;
+
+    /** Marks the process {@code pid} and its present descendants. {@code others} belong to the other registered processes. */
+    Subprocesses(SystemCalls system, int pid, Stream<Subprocesses> others) throws IOException {
+        process = ProcessHandle.of(pid).orElseThrow(() -> new IOException("the agent cannot read /proc/" + pid));
+        startTime = getStartTime(process);
+        cgroup = ProcessFiles.readCgroup(process);
+        ancestors = Stream.iterate(
+                        process.parent(), Optional::isPresent, ancestor -> ancestor.flatMap(ProcessHandle::parent))
+                .map(Optional::orElseThrow)
+                .toList();
+        awaitedProcesses.add(process);
+        // A restarted agent computes the same marker.
+        long marker = MIN_MARKER + ((startTime.toEpochMilli() & START_MILLIS_MASK) << PID_BITS) + pid;
+        long inheritedLimit = ProcessFiles.readRssLimit(process);
+        if (inheritedLimit >= MIN_MARKER) {
+            others.filter(other -> other.markers.contains(inheritedLimit)).forEach(other -> other.markers.add(marker));
+        }
+        markTree(system, process, marker);
+    }
+
+    ProcessHandle getProcess() {
+        return process;
+    }
+
+    List<ProcessHandle> getAncestors() {
+        return ancestors;
+    }
+
+    /**
+     * Returns a possible subprocess that no earlier call has returned. {@code rssLimits} has the children of the ancestors
+     * after the last exit, and {@code registered} all registered processes.
+     */
+    Optional<ProcessHandle> takeSurvivor(
+            Map<ProcessHandle, Long> rssLimits, Map<ProcessHandle, Subprocesses> registered) {
+        Optional<ProcessHandle> survivor = rssLimits.keySet().stream()
+                .filter(child -> !awaitedProcesses.contains(child))
+                .filter(child ->
+                        markers.contains(rssLimits.get(child)) || (!isMarked && mayBeDescendant(child, registered)))
+                .findAny();
+        survivor.ifPresent(awaitedProcesses::add);
+        return survivor;
+    }
+
+    private boolean mayBeDescendant(ProcessHandle child, Map<ProcessHandle, Subprocesses> registered) {
+        Subprocesses known = registered.get(child);
+        return known != null
+                ? known.ancestors.contains(process)
+                : !getStartTime(child).isBefore(startTime)
+                        && ProcessFiles.readCgroup(child).equals(cgroup);
+    }
+
+    /** A parent is marked before its children are listed, so a concurrent fork is either listed or inherits the marker. */
+    private void markTree(SystemCalls system, ProcessHandle root, long marker) {
+        markers.add(marker);
+        isMarked &= system.setSoftRssLimit(Math.toIntExact(root.pid()), marker) || !root.isAlive();
+        for (ProcessHandle child : ProcessTree.listChildren(root)) {
+            long limit = ProcessFiles.readRssLimit(child);
+            markTree(system, child, limit >= MIN_MARKER ? limit : marker);
+        }
+    }
+
+    private static Instant getStartTime(ProcessHandle process) {
+        return process.info().startInstant().orElse(Instant.EPOCH);
+    }
+}
