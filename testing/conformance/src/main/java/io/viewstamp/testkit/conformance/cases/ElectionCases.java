@@ -90,10 +90,10 @@ final class ElectionCases {
         RemoteCandidate leader = other.startCampaign(other.openSession(), "e");
         leader.awaitToken();
         RemoteCandidate successor = client.startCampaign(client.openSession(Duration.ofSeconds(9)), "e");
-        waitUntil("the refusal of the stream", () -> remainingRefusalCount.get() <= 0);
+        // A candidate that wins with the result of its campaign needs no stream, so the leader stays until now.
+        waitUntil("another attempt to open the refused stream", () -> remainingRefusalCount.get() < 0);
         leader.getHandle().call("close");
         successor.awaitToken();
-        waitUntil("another attempt to open the stream", () -> remainingRefusalCount.get() < 0);
         checkTrue(successor.sampleLeadership(), "one refusal of the stream of grants has ended the leadership");
 
         remainingRefusalCount.set(Integer.MAX_VALUE);
