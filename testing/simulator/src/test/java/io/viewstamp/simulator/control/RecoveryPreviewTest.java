@@ -82,8 +82,10 @@ class RecoveryPreviewTest {
     @Test
     void acknowledgedWriteInTheLogOfABackupNeedsNoDecision() {
         createGroup();
+        // The write then needs n5.
+        cluster.getNode("n6").kill();
         cluster.put(groupId, "created", "acknowledged");
-        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).kill());
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
         cluster.getNode("n5").start();
         cluster.runForMillis(15_000);
         assertThat(fetchPreview().getUncommitted().getTotalCount()).isPositive();
@@ -99,12 +101,13 @@ class RecoveryPreviewTest {
             "A forced recovery applies a failed write that a primary sent to the survivor alone, and crashed before storing")
     void writeThatOnlyABackupHasStoredIsNotApplied() {
         createGroup();
+        cluster.getNode("n6").kill();
+        cluster.runForMillis(1_000);
         cluster.getNode("n4").stallDisk(60_000);
-        cluster.network.blockLink("n4", "n6", Scheduler.SECOND);
         var _ = cluster.send("n4", Requests.put("created", "uncommitted").setGroupId(groupId));
-        cluster.runForMillis(30);
+        cluster.runForMillis(100);
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
-        cluster.getNode("n4").start();
+        List.of("n4", "n6").forEach(node -> cluster.getNode(node).start());
         if (!cluster.getValues(groupId, "created").isEmpty()) {
             throw new IllegalStateException("the next view has kept the write");
         }
