@@ -28,3 +28,5 @@ additions cannot exceed a limit. A repeated acquisition takes a revision, as in 
 **Later: transactions of any form.** The bounds of 64 operations, no nesting and a reading branch were limits of the rewrite, not of what a node can know. `KeyAdoption` now walks any other transaction with its result. For each
 `NAME/LEASE` whose existence was tested and whose put was skipped, it reads the key at the transaction's revision and rewrites it before the response. If the withdrawal came first, the call fails with `DATA_LOSS`.
 A rewrite before the transaction is not enough, because a delayed Lock can create the key between the two. The first test above has the nested, oversized and writing forms.
+
+**Later: reads.** [Adoption in the key's record](../decisions/etcd-key-adoption.md) replaced both rewrites from feature level 5; see [the bug of the plain read](etcd-withdrawal-after-read.md).

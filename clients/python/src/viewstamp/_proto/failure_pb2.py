@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17viewstamp/failure.proto\x12\tviewstamp\"\x07\n\x05\x45mpty\"\xb4\x02\n\x07\x46\x61ilure\x12$\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x16.viewstamp.FailureCode\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x1f\n\x05route\x18\x03 \x01(\x0b\x32\x10.viewstamp.Route\x12\x1a\n\x12retry_delay_millis\x18\x04 \x01(\r\x12(\n\x06reason\x18\x1e \x01(\x0e\x32\x18.viewstamp.FailureReason\x12\x18\n\x10\x63ompact_revision\x18\x05 \x01(\x03\x12\x36\n\x11\x63ompacted_changes\x18\x37 \x01(\x0b\x32\x1b.viewstamp.CompactedChanges\x12 \n\x18last_confirmation_number\x18\x38 \x01(\x03\x12\x17\n\x0frelease_barrier\x18K \x01(\x04\"I\n\x10\x43ompactedChanges\x12\x16\n\x0estart_revision\x18\x01 \x01(\x03\x12\x1d\n\x15max_deletion_revision\x18\x02 \x01(\x03\"\xb1\x01\n\x05Route\x12\x11\n\tnamespace\x18\x01 \x01(\t\x12\x10\n\x08group_id\x18\x02 \x01(\x04\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0c\n\x04view\x18\x04 \x01(\x04\x12\'\n\x07members\x18\x05 \x03(\x0b\x32\x16.viewstamp.RouteMember\x12\x0f\n\x07primary\x18\x06 \x01(\t\x12\x17\n\x0espread_clients\x18\x91\x01 \x01(\x08\x12\x13\n\nsick_nodes\x18\xac\x04 \x03(\t\",\n\x0bRouteMember\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t*\x97\x01\n\rFailureReason\x12\x1e\n\x1a\x46\x41ILURE_REASON_UNSPECIFIED\x10\x00\x12\x15\n\x11REQUEST_TOO_LARGE\x10\x01\x12\x11\n\rDUPLICATE_KEY\x10\x02\x12\x14\n\x10\x42UDGET_EXHAUSTED\x10\x03\x12\x11\n\x0cRATE_LIMITED\x10\xa4\x03\x12\x13\n\x0e\x43LIENT_LIMITED\x10\xa5\x03*\x89\x04\n\x0b\x46\x61ilureCode\x12\x1c\n\x18\x46\x41ILURE_CODE_UNSPECIFIED\x10\x00\x12\x0f\n\x0bNOT_PRIMARY\x10\x01\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x02\x12\x0e\n\nOVERLOADED\x10\x03\x12\x0f\n\x0bUNAVAILABLE\x10\x04\x12\x10\n\x0cOUT_OF_ORDER\x10\x05\x12\x12\n\x0e\x43LIENT_EVICTED\x10\x06\x12\x17\n\x13NAMESPACE_NOT_FOUND\x10\x07\x12\x14\n\x10INVALID_ARGUMENT\x10\x08\x12\x12\n\x0eLIMIT_EXCEEDED\x10\t\x12\x12\n\x0eQUOTA_EXCEEDED\x10\n\x12\r\n\tCOMPACTED\x10\x0b\x12\x13\n\x0f\x46UTURE_REVISION\x10\x0c\x12\x15\n\x11SESSION_NOT_FOUND\x10\r\x12\n\n\x06\x46\x45NCED\x10\x0e\x12\x12\n\x0e\x41LREADY_EXISTS\x10\x0f\x12\r\n\tNOT_FOUND\x10\x10\x12\x17\n\x13\x46\x41ILED_PRECONDITION\x10\x11\x12\x16\n\x12HANDSHAKE_MISMATCH\x10\x12\x12\x13\n\x0fUNAUTHENTICATED\x10\x13\x12\x15\n\x11PERMISSION_DENIED\x10\x14\x12\x0f\n\x0bUNSUPPORTED\x10(\x12\x14\n\x10SETTINGS_CHANGED\x10\x41\x12\x15\n\x11INSTANCE_REPLACED\x10U\x12\x13\n\x0fINSTANCE_IN_USE\x10VB:\n\x15io.viewstamp.protocolP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17viewstamp/failure.proto\x12\tviewstamp\"\x07\n\x05\x45mpty\"\xcc\x02\n\x07\x46\x61ilure\x12$\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x16.viewstamp.FailureCode\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x1f\n\x05route\x18\x03 \x01(\x0b\x32\x10.viewstamp.Route\x12\x1a\n\x12retry_delay_millis\x18\x04 \x01(\r\x12(\n\x06reason\x18\x1e \x01(\x0e\x32\x18.viewstamp.FailureReason\x12\x18\n\x10\x63ompact_revision\x18\x05 \x01(\x03\x12\x36\n\x11\x63ompacted_changes\x18\x37 \x01(\x0b\x32\x1b.viewstamp.CompactedChanges\x12 \n\x18last_confirmation_number\x18\x38 \x01(\x03\x12\x17\n\x0frelease_barrier\x18K \x01(\x04\x12\x16\n\runadopted_key\x18\xd0\x05 \x01(\x0c\"I\n\x10\x43ompactedChanges\x12\x16\n\x0estart_revision\x18\x01 \x01(\x03\x12\x1d\n\x15max_deletion_revision\x18\x02 \x01(\x03\"\xb1\x01\n\x05Route\x12\x11\n\tnamespace\x18\x01 \x01(\t\x12\x10\n\x08group_id\x18\x02 \x01(\x04\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0c\n\x04view\x18\x04 \x01(\x04\x12\'\n\x07members\x18\x05 \x03(\x0b\x32\x16.viewstamp.RouteMember\x12\x0f\n\x07primary\x18\x06 \x01(\t\x12\x17\n\x0espread_clients\x18\x91\x01 \x01(\x08\x12\x13\n\nsick_nodes\x18\xac\x04 \x03(\t\",\n\x0bRouteMember\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t*\x97\x01\n\rFailureReason\x12\x1e\n\x1a\x46\x41ILURE_REASON_UNSPECIFIED\x10\x00\x12\x15\n\x11REQUEST_TOO_LARGE\x10\x01\x12\x11\n\rDUPLICATE_KEY\x10\x02\x12\x14\n\x10\x42UDGET_EXHAUSTED\x10\x03\x12\x11\n\x0cRATE_LIMITED\x10\xa4\x03\x12\x13\n\x0e\x43LIENT_LIMITED\x10\xa5\x03*\x89\x04\n\x0b\x46\x61ilureCode\x12\x1c\n\x18\x46\x41ILURE_CODE_UNSPECIFIED\x10\x00\x12\x0f\n\x0bNOT_PRIMARY\x10\x01\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x02\x12\x0e\n\nOVERLOADED\x10\x03\x12\x0f\n\x0bUNAVAILABLE\x10\x04\x12\x10\n\x0cOUT_OF_ORDER\x10\x05\x12\x12\n\x0e\x43LIENT_EVICTED\x10\x06\x12\x17\n\x13NAMESPACE_NOT_FOUND\x10\x07\x12\x14\n\x10INVALID_ARGUMENT\x10\x08\x12\x12\n\x0eLIMIT_EXCEEDED\x10\t\x12\x12\n\x0eQUOTA_EXCEEDED\x10\n\x12\r\n\tCOMPACTED\x10\x0b\x12\x13\n\x0f\x46UTURE_REVISION\x10\x0c\x12\x15\n\x11SESSION_NOT_FOUND\x10\r\x12\n\n\x06\x46\x45NCED\x10\x0e\x12\x12\n\x0e\x41LREADY_EXISTS\x10\x0f\x12\r\n\tNOT_FOUND\x10\x10\x12\x17\n\x13\x46\x41ILED_PRECONDITION\x10\x11\x12\x16\n\x12HANDSHAKE_MISMATCH\x10\x12\x12\x13\n\x0fUNAUTHENTICATED\x10\x13\x12\x15\n\x11PERMISSION_DENIED\x10\x14\x12\x0f\n\x0bUNSUPPORTED\x10(\x12\x14\n\x10SETTINGS_CHANGED\x10\x41\x12\x15\n\x11INSTANCE_REPLACED\x10U\x12\x13\n\x0fINSTANCE_IN_USE\x10VB:\n\x15io.viewstamp.protocolP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -22,18 +22,18 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'viewstamp.failure_pb2', _gl
 if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['DESCRIPTOR']._options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\025io.viewstamp.protocolP\001Z\037viewstamp.io/viewstamp/protocol'
-  _globals['_FAILUREREASON']._serialized_start=660
-  _globals['_FAILUREREASON']._serialized_end=811
-  _globals['_FAILURECODE']._serialized_start=814
-  _globals['_FAILURECODE']._serialized_end=1335
+  _globals['_FAILUREREASON']._serialized_start=684
+  _globals['_FAILUREREASON']._serialized_end=835
+  _globals['_FAILURECODE']._serialized_start=838
+  _globals['_FAILURECODE']._serialized_end=1359
   _globals['_EMPTY']._serialized_start=38
   _globals['_EMPTY']._serialized_end=45
   _globals['_FAILURE']._serialized_start=48
-  _globals['_FAILURE']._serialized_end=356
-  _globals['_COMPACTEDCHANGES']._serialized_start=358
-  _globals['_COMPACTEDCHANGES']._serialized_end=431
-  _globals['_ROUTE']._serialized_start=434
-  _globals['_ROUTE']._serialized_end=611
-  _globals['_ROUTEMEMBER']._serialized_start=613
-  _globals['_ROUTEMEMBER']._serialized_end=657
+  _globals['_FAILURE']._serialized_end=380
+  _globals['_COMPACTEDCHANGES']._serialized_start=382
+  _globals['_COMPACTEDCHANGES']._serialized_end=455
+  _globals['_ROUTE']._serialized_start=458
+  _globals['_ROUTE']._serialized_end=635
+  _globals['_ROUTEMEMBER']._serialized_start=637
+  _globals['_ROUTEMEMBER']._serialized_end=681
 # @@protoc_insertion_point(module_scope)

@@ -79,7 +79,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ("code", "message", "route", "retry_delay_millis", "reason", "compact_revision", "compacted_changes", "last_confirmation_number", "release_barrier")
+    __slots__ = ("code", "message", "route", "retry_delay_millis", "reason", "compact_revision", "compacted_changes", "last_confirmation_number", "release_barrier", "unadopted_key")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     ROUTE_FIELD_NUMBER: _ClassVar[int]
@@ -89,6 +89,7 @@ class Failure(_message.Message):
     COMPACTED_CHANGES_FIELD_NUMBER: _ClassVar[int]
     LAST_CONFIRMATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     RELEASE_BARRIER_FIELD_NUMBER: _ClassVar[int]
+    UNADOPTED_KEY_FIELD_NUMBER: _ClassVar[int]
     code: FailureCode
     message: str
     route: Route
@@ -98,7 +99,8 @@ class Failure(_message.Message):
     compacted_changes: CompactedChanges
     last_confirmation_number: int
     release_barrier: int
-    def __init__(self, code: _Optional[_Union[FailureCode, str]] = ..., message: _Optional[str] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., retry_delay_millis: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., compact_revision: _Optional[int] = ..., compacted_changes: _Optional[_Union[CompactedChanges, _Mapping]] = ..., last_confirmation_number: _Optional[int] = ..., release_barrier: _Optional[int] = ...) -> None: ...
+    unadopted_key: bytes
+    def __init__(self, code: _Optional[_Union[FailureCode, str]] = ..., message: _Optional[str] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., retry_delay_millis: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., compact_revision: _Optional[int] = ..., compacted_changes: _Optional[_Union[CompactedChanges, _Mapping]] = ..., last_confirmation_number: _Optional[int] = ..., release_barrier: _Optional[int] = ..., unadopted_key: _Optional[bytes] = ...) -> None: ...
 
 class CompactedChanges(_message.Message):
     __slots__ = ("start_revision", "max_deletion_revision")

@@ -82,7 +82,7 @@ class RangeResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., key_values: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., more: bool = ..., count: _Optional[int] = ...) -> None: ...
 
 class PutRequest(_message.Message):
-    __slots__ = ("key", "value", "session_id", "return_previous", "keep_value", "keep_session", "reacquires_lock")
+    __slots__ = ("key", "value", "session_id", "return_previous", "keep_value", "keep_session", "reacquires_lock", "is_withdrawable")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
@@ -90,6 +90,7 @@ class PutRequest(_message.Message):
     KEEP_VALUE_FIELD_NUMBER: _ClassVar[int]
     KEEP_SESSION_FIELD_NUMBER: _ClassVar[int]
     REACQUIRES_LOCK_FIELD_NUMBER: _ClassVar[int]
+    IS_WITHDRAWABLE_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     session_id: int
@@ -97,7 +98,8 @@ class PutRequest(_message.Message):
     keep_value: bool
     keep_session: bool
     reacquires_lock: bool
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., return_previous: bool = ..., keep_value: bool = ..., keep_session: bool = ..., reacquires_lock: bool = ...) -> None: ...
+    is_withdrawable: bool
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., return_previous: bool = ..., keep_value: bool = ..., keep_session: bool = ..., reacquires_lock: bool = ..., is_withdrawable: bool = ...) -> None: ...
 
 class PutResponse(_message.Message):
     __slots__ = ("previous",)
@@ -138,7 +140,7 @@ class DeleteRangeResponse(_message.Message):
     def __init__(self, deleted_count: _Optional[int] = ..., previous: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ...) -> None: ...
 
 class Compare(_message.Message):
-    __slots__ = ("key", "range_end", "operator", "version", "create_revision", "mod_revision", "value", "session_id", "fence", "acquisitions_only", "is_guard")
+    __slots__ = ("key", "range_end", "operator", "version", "create_revision", "mod_revision", "value", "session_id", "fence", "acquisitions_only", "is_guard", "excludes_adopted")
     class Operator(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         EQUAL: _ClassVar[Compare.Operator]
@@ -160,6 +162,7 @@ class Compare(_message.Message):
     FENCE_FIELD_NUMBER: _ClassVar[int]
     ACQUISITIONS_ONLY_FIELD_NUMBER: _ClassVar[int]
     IS_GUARD_FIELD_NUMBER: _ClassVar[int]
+    EXCLUDES_ADOPTED_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     range_end: bytes
     operator: Compare.Operator
@@ -171,7 +174,8 @@ class Compare(_message.Message):
     fence: _elections_pb2.Fence
     acquisitions_only: bool
     is_guard: bool
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., operator: _Optional[_Union[Compare.Operator, str]] = ..., version: _Optional[int] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., fence: _Optional[_Union[_elections_pb2.Fence, _Mapping]] = ..., acquisitions_only: bool = ..., is_guard: bool = ...) -> None: ...
+    excludes_adopted: bool
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., operator: _Optional[_Union[Compare.Operator, str]] = ..., version: _Optional[int] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., fence: _Optional[_Union[_elections_pb2.Fence, _Mapping]] = ..., acquisitions_only: bool = ..., is_guard: bool = ..., excludes_adopted: bool = ...) -> None: ...
 
 class TxnOperation(_message.Message):
     __slots__ = ("range", "put", "delete_range", "txn", "increment")
@@ -202,14 +206,16 @@ class TxnOperationResult(_message.Message):
     def __init__(self, range: _Optional[_Union[RangeResponse, _Mapping]] = ..., put: _Optional[_Union[PutResponse, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeResponse, _Mapping]] = ..., txn: _Optional[_Union[TxnResponse, _Mapping]] = ..., increment: _Optional[_Union[IncrementResponse, _Mapping]] = ...) -> None: ...
 
 class TxnRequest(_message.Message):
-    __slots__ = ("compares", "success", "failure")
+    __slots__ = ("compares", "success", "failure", "adopts_keys")
     COMPARES_FIELD_NUMBER: _ClassVar[int]
     SUCCESS_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
+    ADOPTS_KEYS_FIELD_NUMBER: _ClassVar[int]
     compares: _containers.RepeatedCompositeFieldContainer[Compare]
     success: _containers.RepeatedCompositeFieldContainer[TxnOperation]
     failure: _containers.RepeatedCompositeFieldContainer[TxnOperation]
-    def __init__(self, compares: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., success: _Optional[_Iterable[_Union[TxnOperation, _Mapping]]] = ..., failure: _Optional[_Iterable[_Union[TxnOperation, _Mapping]]] = ...) -> None: ...
+    adopts_keys: bool
+    def __init__(self, compares: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., success: _Optional[_Iterable[_Union[TxnOperation, _Mapping]]] = ..., failure: _Optional[_Iterable[_Union[TxnOperation, _Mapping]]] = ..., adopts_keys: bool = ...) -> None: ...
 
 class TxnResponse(_message.Message):
     __slots__ = ("revision", "succeeded", "results")

@@ -11,16 +11,18 @@ from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Opti
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Write(_message.Message):
-    __slots__ = ("client_id", "request_number", "lowest_pending_number", "command")
+    __slots__ = ("client_id", "request_number", "lowest_pending_number", "command", "waits_only_as_release")
     CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
     REQUEST_NUMBER_FIELD_NUMBER: _ClassVar[int]
     LOWEST_PENDING_NUMBER_FIELD_NUMBER: _ClassVar[int]
     COMMAND_FIELD_NUMBER: _ClassVar[int]
+    WAITS_ONLY_AS_RELEASE_FIELD_NUMBER: _ClassVar[int]
     client_id: int
     request_number: int
     lowest_pending_number: int
     command: Command
-    def __init__(self, client_id: _Optional[int] = ..., request_number: _Optional[int] = ..., lowest_pending_number: _Optional[int] = ..., command: _Optional[_Union[Command, _Mapping]] = ...) -> None: ...
+    waits_only_as_release: bool
+    def __init__(self, client_id: _Optional[int] = ..., request_number: _Optional[int] = ..., lowest_pending_number: _Optional[int] = ..., command: _Optional[_Union[Command, _Mapping]] = ..., waits_only_as_release: bool = ...) -> None: ...
 
 class Command(_message.Message):
     __slots__ = ("put", "delete_range", "txn", "register_client", "unregister_client", "open_session", "close_session", "revoke_session", "campaign", "resign", "proclaim", "join_shard_set", "leave_shard_set", "compact", "import_keys", "activate", "seal", "start_leaving_shard_set", "clear_stuck_member", "manage_shard_set", "report_preparations", "set_quota", "set_lock_wait", "configure", "fence", "expected_settings_version", "max_acquisition_revision", "max_confirmation_number", "acquisition_delay_millis", "counts_overwrites", "exempts_ranges", "ignores_evicted_detachments")

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from viewstamp._proto import keys_pb2 as viewstamp_dot_keys__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15viewstamp/watch.proto\x12\tviewstamp\x1a\x14viewstamp/keys.proto\"\xde\x01\n\x0cWatchRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\x12\x16\n\x0estart_revision\x18\x03 \x01(\x03\x12\x15\n\rwith_previous\x18\x04 \x01(\x08\x12\x14\n\x0c\x65xclude_puts\x18\x05 \x01(\x08\x12\x17\n\x0f\x65xclude_deletes\x18\x06 \x01(\x08\x12\x18\n\x10\x61\x63\x63\x65pt_fragments\x18K \x01(\x08\x12\x1a\n\x12start_change_index\x18L \x01(\r\x12\x1a\n\x11gateway_client_id\x18\xa4\x03 \x01(\x06\"g\n\x05\x45vent\x12\x0f\n\x07\x64\x65leted\x18\x01 \x01(\x08\x12&\n\tkey_value\x18\x02 \x01(\x0b\x32\x13.viewstamp.KeyValue\x12%\n\x08previous\x18\x03 \x01(\x0b\x32\x13.viewstamp.KeyValue\"y\n\rWatchResponse\x12\x19\n\x11\x63omplete_revision\x18\x01 \x01(\x03\x12 \n\x06\x65vents\x18\x02 \x03(\x0b\x32\x10.viewstamp.Event\x12\x10\n\x08revision\x18\x03 \x01(\x03\x12\x19\n\x11next_change_index\x18K \x01(\rBF\n\x15io.viewstamp.protocolB\nWatchProtoP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15viewstamp/watch.proto\x12\tviewstamp\x1a\x14viewstamp/keys.proto\"\xf8\x01\n\x0cWatchRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\x12\x16\n\x0estart_revision\x18\x03 \x01(\x03\x12\x15\n\rwith_previous\x18\x04 \x01(\x08\x12\x14\n\x0c\x65xclude_puts\x18\x05 \x01(\x08\x12\x17\n\x0f\x65xclude_deletes\x18\x06 \x01(\x08\x12\x18\n\x10\x61\x63\x63\x65pt_fragments\x18K \x01(\x08\x12\x1a\n\x12start_change_index\x18L \x01(\r\x12\x1a\n\x11gateway_client_id\x18\xa4\x03 \x01(\x06\x12\x18\n\x0fis_continuation\x18\xd0\x05 \x01(\x08\"g\n\x05\x45vent\x12\x0f\n\x07\x64\x65leted\x18\x01 \x01(\x08\x12&\n\tkey_value\x18\x02 \x01(\x0b\x32\x13.viewstamp.KeyValue\x12%\n\x08previous\x18\x03 \x01(\x0b\x32\x13.viewstamp.KeyValue\"y\n\rWatchResponse\x12\x19\n\x11\x63omplete_revision\x18\x01 \x01(\x03\x12 \n\x06\x65vents\x18\x02 \x03(\x0b\x32\x10.viewstamp.Event\x12\x10\n\x08revision\x18\x03 \x01(\x03\x12\x19\n\x11next_change_index\x18K \x01(\rBF\n\x15io.viewstamp.protocolB\nWatchProtoP\x01Z\x1fviewstamp.io/viewstamp/protocolb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -24,9 +24,9 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['DESCRIPTOR']._options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\025io.viewstamp.protocolB\nWatchProtoP\001Z\037viewstamp.io/viewstamp/protocol'
   _globals['_WATCHREQUEST']._serialized_start=59
-  _globals['_WATCHREQUEST']._serialized_end=281
-  _globals['_EVENT']._serialized_start=283
-  _globals['_EVENT']._serialized_end=386
-  _globals['_WATCHRESPONSE']._serialized_start=388
-  _globals['_WATCHRESPONSE']._serialized_end=509
+  _globals['_WATCHREQUEST']._serialized_end=307
+  _globals['_EVENT']._serialized_start=309
+  _globals['_EVENT']._serialized_end=412
+  _globals['_WATCHRESPONSE']._serialized_start=414
+  _globals['_WATCHRESPONSE']._serialized_end=535
 # @@protoc_insertion_point(module_scope)

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class WatchRequest(_message.Message):
-    __slots__ = ("key", "range_end", "start_revision", "with_previous", "exclude_puts", "exclude_deletes", "accept_fragments", "start_change_index", "gateway_client_id")
+    __slots__ = ("key", "range_end", "start_revision", "with_previous", "exclude_puts", "exclude_deletes", "accept_fragments", "start_change_index", "gateway_client_id", "is_continuation")
     KEY_FIELD_NUMBER: _ClassVar[int]
     RANGE_END_FIELD_NUMBER: _ClassVar[int]
     START_REVISION_FIELD_NUMBER: _ClassVar[int]
@@ -17,6 +17,7 @@ class WatchRequest(_message.Message):
     ACCEPT_FRAGMENTS_FIELD_NUMBER: _ClassVar[int]
     START_CHANGE_INDEX_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_CONTINUATION_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     range_end: bytes
     start_revision: int
@@ -26,7 +27,8 @@ class WatchRequest(_message.Message):
     accept_fragments: bool
     start_change_index: int
     gateway_client_id: int
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., with_previous: bool = ..., exclude_puts: bool = ..., exclude_deletes: bool = ..., accept_fragments: bool = ..., start_change_index: _Optional[int] = ..., gateway_client_id: _Optional[int] = ...) -> None: ...
+    is_continuation: bool
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., with_previous: bool = ..., exclude_puts: bool = ..., exclude_deletes: bool = ..., accept_fragments: bool = ..., start_change_index: _Optional[int] = ..., gateway_client_id: _Optional[int] = ..., is_continuation: bool = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("deleted", "key_value", "previous")

@@ -144,6 +144,9 @@ public final class FeatureLevel {
     /** A namespace has a logged {@code NamespaceConfiguration}. */
     public static final int CONFIGURATIONS = 5;
 
+    /** A key records whether a failed etcd Lock or Campaign may withdraw it. */
+    public static final int KEY_ADOPTIONS = 5;
+
     /** An import can be a numbered sequence of changes, with deletions and sessions. */
     public static final int SEQUENCED_IMPORTS = 5;
 

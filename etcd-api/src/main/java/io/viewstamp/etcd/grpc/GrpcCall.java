@@ -76,8 +76,24 @@ final class GrpcCall<R> extends ServerCall<EncodedRequest, R> {
             runCallback(() -> listener = definition.getServerCallHandler().startCall(this, metadata));
         }
         if (context.getDeadline() != null) {
-            context.addListener(_ -> resetStream(Http2Error.CANCEL), Runnable::run);
+            context.addListener(_ -> onDeadlineExceeded(), Runnable::run);
         }
+    }
+
+    /** A client whose own timer is later would report a reset as CANCELLED. Trailers cannot follow a part of a message. */
+    private void onDeadlineExceeded() {
+        if (responses.hasPartialMessage()) {
+            resetStream(Http2Error.CANCEL);
+        } else if (!isEnded && (!isClosed || responses.hasOutput())) {
+            responses.discardOutput();
+            setTrailers(Status.DEADLINE_EXCEEDED.withDescription("context deadline exceeded"), new Metadata());
+            FrameWriter frames = connection.getOutput().prepareWrite();
+            responses.writeFrames(frames, 0);
+            if (!isInputEnded) {
+                frames.writeReset(streamId, Http2Error.NO_ERROR);
+            }
+        }
+        cancelCall();
     }
 
     int getUnrequestedBytes() {
@@ -181,12 +197,16 @@ final class GrpcCall<R> extends ServerCall<EncodedRequest, R> {
     public void close(Status status, Metadata trailers) {
         if (!isClosed) {
             stopInput();
-            responses.setTrailers(
-                    responses.hasMessages()
-                            ? ResponseHeaders.encodeTrailers(status, trailers)
-                            : ResponseHeaders.encodeTrailersOnly(isGrpcRequest, status, trailers));
+            setTrailers(status, trailers);
             resumeOutput();
         }
+    }
+
+    private void setTrailers(Status status, Metadata trailers) {
+        responses.setTrailers(
+                responses.hasMessages()
+                        ? ResponseHeaders.encodeTrailers(status, trailers)
+                        : ResponseHeaders.encodeTrailersOnly(isGrpcRequest, status, trailers));
     }
 
     private void stopInput() {

@@ -46,6 +46,10 @@ final class ResponseQueue {
         return !messages.isEmpty() || trailers != null;
     }
 
+    boolean hasPartialMessage() {
+        return offsetBytes > 0;
+    }
+
     long getWindowOffsetBytes() {
         return windowOffsetBytes;
     }

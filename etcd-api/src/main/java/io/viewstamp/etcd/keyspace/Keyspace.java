@@ -2,11 +2,13 @@ package io.viewstamp.etcd.keyspace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.netty.channel.EventLoop;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
@@ -16,6 +18,8 @@ import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -26,6 +30,7 @@ import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
@@ -125,9 +130,33 @@ public final class Keyspace {
                         knownFeatureLevel);
     }
 
-    /** Reads the current state of keys or leases, after each pending release of them has executed or lost its ticket. */
+    /**
+     * Reads the current state of keys or leases, after each pending release of them has executed or lost its ticket. A waiting
+     * key of a Lock or Campaign that the request names is adopted first.
+     */
     public CompletableFuture<Response> readAfterReleases(Request.Builder request) {
-        return retryWhileDelayed(Context.current(), barrier -> read(request.setReleaseBarrier(barrier)));
+        return readAfterReleases(request, Context.current());
+    }
+
+    private CompletableFuture<Response> readAfterReleases(Request.Builder request, Context call) {
+        return retryWhileDelayed(call, barrier -> read(request.setReleaseBarrier(barrier)))
+                .exceptionallyCompose(error -> Futures.unwrapError(error) instanceof ViewstampException refusal
+                                && !refusal.getFailure().getUnadoptedKey().isEmpty()
+                                && !call.isCancelled()
+                        ? adoptKey(refusal.getFailure().getUnadoptedKey(), call)
+                                .thenCompose(_ -> readAfterReleases(request, call))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** An unknown outcome is ignored, because the read has none: its repetition shows whether the key is adopted. */
+    private CompletableFuture<CommandResult> adoptKey(ByteString key, Context call) {
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .setAdoptsKeys(true)
+                .addCompares(Compare.newBuilder().setKey(key).setVersion(0));
+        return Futures.recoverFrom(
+                execute(Command.newBuilder().setTxn(txn), call),
+                FailureCode.OUTCOME_UNKNOWN,
+                () -> CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
     }
 
     /** Ignores pending releases, so the result must not tell a client that it still has a key or lease. */
@@ -140,7 +169,12 @@ public final class Keyspace {
 
     /** Reads the namespace's feature level, unless an earlier read has shown that the upgrade from 0.3.0 is complete. */
     public CompletableFuture<Integer> fetchFeatureLevel() {
-        if (knownFeatureLevel.get() >= FeatureLevel.RELEASE_TICKETS) {
+        return fetchFeatureLevel(FeatureLevel.RELEASE_TICKETS);
+    }
+
+    /** Reads the namespace's feature level, unless an earlier read has shown {@code sufficientLevel}. */
+    public CompletableFuture<Integer> fetchFeatureLevel(int sufficientLevel) {
+        if (knownFeatureLevel.get() >= sufficientLevel) {
             return CompletableFuture.completedFuture(knownFeatureLevel.get());
         }
         return fetchInfo().thenApply(info -> {
@@ -174,11 +208,29 @@ public final class Keyspace {
                 call, barrier -> executeOnce(message, Request.newBuilder().setReleaseBarrier(barrier)));
     }
 
-    /** Merges {@code extraFields} into the write request. Does not repeat {@code command} after a refusal. */
+    /** Merges {@code extraFields} into the write request. Does not repeat {@code command} after a ticket has refused it. */
     public CompletableFuture<CommandResult> executeOnce(Command command, Request.Builder extraFields) {
-        return namespace
-                .getRaw()
-                .execute(command, WriteClass.classifyCommand(command).pipelineIndex, extraFields.build());
+        if (command.getTxn().getAdoptsKeys()) {
+            // Among the extra fields it does not count against the size limit of the client's request.
+            Request.Builder adoptingFields = extraFields.clone();
+            adoptingFields.getWriteBuilder().getCommandBuilder().getTxnBuilder().setAdoptsKeys(true);
+            Command.Builder plainCommand = command.toBuilder();
+            plainCommand.getTxnBuilder().clearAdoptsKeys();
+            return executeOnce(plainCommand.build(), adoptingFields);
+        }
+        WriteClass writeClass = WriteClass.classifyCommand(command);
+        RawNamespace raw = namespace.getRaw();
+        Request fields = extraFields.build();
+        if (!writeClass.isRelease) {
+            return raw.execute(command, writeClass.pipelineIndex, fields);
+        }
+        // Only the primary knows whether a deletion frees anything. If not, it must not delay those that do.
+        Request.Builder releaseFields = fields.toBuilder();
+        releaseFields.getWriteBuilder().setWaitsOnlyAsRelease(true);
+        return Futures.recoverFrom(
+                raw.execute(command, writeClass.pipelineIndex, releaseFields.build()),
+                FailureCode.UNSUPPORTED,
+                () -> raw.execute(command, WriteClass.LEASE.pipelineIndex, fields));
     }
 
     /**
@@ -224,9 +276,10 @@ public final class Keyspace {
         return namespace.getRaw().watch(request.build(), listener);
     }
 
-    /** A linearizable read of the revision and the counters. */
+    /** A linearizable read of the revision and the counters. No read rate limits it, so it does not queue behind ranges. */
     public CompletableFuture<NamespaceInfo> fetchInfo() {
-        return namespace.getInfoAsync();
+        return read(Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance()))
+                .thenApply(Response::getGetNamespaceInfo);
     }
 
     public ScheduledFuture<?> schedule(Runnable task, Duration delay) {

@@ -14,21 +14,25 @@ import java.util.List;
  * declaration, of any of its operations.
  */
 enum WriteClass {
-    DELETION(1),
+    /** Also revocations. */
+    DELETION(1, true),
 
     /** Its result contains values, whose size only the primary knows. */
-    DELETION_WITH_VALUES(2),
+    DELETION_WITH_VALUES(2, true),
+
+    /** A deletion with a large request. */
+    LARGE_DELETION(6, true),
 
     /** Leases, locks, other small and conditional writes of ephemeral keys, and compactions. */
-    LEASE(3),
+    LEASE(3, false),
 
     /** Small and unconditional writes of ephemeral keys, which a namespace's limit on writes delays. */
-    EPHEMERAL(5),
+    EPHEMERAL(5, false),
 
-    SMALL(0),
+    SMALL(0, false),
 
     /** Large, or possibly large with the values that it copies or returns. */
-    LARGE(4);
+    LARGE(4, false);
 
     /** Leaves room for overheads and results within the 16 KiB up to which a primary counts a write as small. */
     private static final int MAX_SMALL_COMMAND_BYTES = 6 * 1024;
@@ -37,26 +41,30 @@ enum WriteClass {
 
     final int pipelineIndex;
 
-    WriteClass(int pipelineIndex) {
+    /** A primary that admits only releases may admit a write of this class. */
+    final boolean isRelease;
+
+    WriteClass(int pipelineIndex, boolean isRelease) {
         this.pipelineIndex = pipelineIndex;
+        this.isRelease = isRelease;
     }
 
     static WriteClass classifyCommand(Command command) {
-        if (command.getSerializedSize() > MAX_SMALL_COMMAND_BYTES) {
-            return LARGE;
-        }
-        return switch (command.getBodyCase()) {
+        WriteClass writeClass = switch (command.getBodyCase()) {
             case PUT -> classifyPut(command.getPut(), false);
             case DELETE_RANGE -> classifyDeletion(command.getDeleteRange());
             case TXN -> classifyTxn(command.getTxn());
+            case REVOKE_SESSION -> DELETION;
             default -> LEASE;
         };
+        return command.getSerializedSize() > MAX_SMALL_COMMAND_BYTES ? writeClass.toLargeClass() : writeClass;
+    }
+
+    private WriteClass toLargeClass() {
+        return isRelease ? LARGE_DELETION : LARGE;
     }
 
     private static WriteClass classifyTxn(TxnRequest txn) {
-        if (txn.getComparesCount() + txn.getSuccessCount() + txn.getFailureCount() > MAX_SMALL_ELEMENT_COUNT) {
-            return LARGE;
-        }
         WriteClass txnClass = DELETION;
         for (List<TxnOperation> branch : List.of(txn.getSuccessList(), txn.getFailureList())) {
             for (TxnOperation operation : branch) {
@@ -70,11 +78,13 @@ enum WriteClass {
                 txnClass = operationClass.compareTo(txnClass) > 0 ? operationClass : txnClass;
             }
         }
-        return txnClass;
+        int elementCount = txn.getComparesCount() + txn.getSuccessCount() + txn.getFailureCount();
+        return elementCount > MAX_SMALL_ELEMENT_COUNT ? txnClass.toLargeClass() : txnClass;
     }
 
     private static WriteClass classifyPut(PutRequest put, boolean isConditional) {
-        if (put.getReturnPrevious() || put.getKeepValue()) {
+        // The rewrite of a recipe copies the value of a lock's key, which is normally as small as the recipe's own put.
+        if (put.getReturnPrevious() || (put.getKeepValue() && !put.getReacquiresLock())) {
             return LARGE;
         }
         return put.getSessionId() == 0 ? SMALL : isConditional ? LEASE : EPHEMERAL;

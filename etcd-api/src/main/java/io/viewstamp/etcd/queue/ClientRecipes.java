@@ -1,11 +1,11 @@
 package io.viewstamp.etcd.queue;
 
-import io.grpc.Context;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
@@ -15,10 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * The mutex and the election of etcd's Go client create NAME/LEASE if it is absent, and otherwise adopt it by reading it. If a
- * failed Lock or Campaign wrote that key, its {@link QueueHandler} may still be about to withdraw it. An adoption therefore
- * rewrites the key, as a repeated Lock does, which makes the withdrawal fail. The recipes' form of transaction gets the
- * rewrite within itself, which saves a read and a write; {@link KeyAdoption} covers all other forms.
+ * Replaces adopts_keys below feature level 5. The mutex and the election of etcd's Go client create NAME/LEASE if it is absent,
+ * and otherwise adopt it by reading it. Such a transaction also rewrites the key, so that a failed Lock or Campaign cannot
+ * withdraw it. Delete this class together with the rolling upgrade from 0.4.0.
  */
 public final class ClientRecipes {
     /** With these bounds, a valid transaction stays within all limits when the rewrites are added. */
@@ -31,16 +30,22 @@ public final class ClientRecipes {
     /** Executes {@code command}, the translation of {@code request}, with rewrites that its result does not list. */
     public static CompletableFuture<CommandResult> executeWithRewrites(
             Keyspace keyspace,
-            Context call,
             Etcd.TxnRequest request,
             Command.Builder command,
             Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         List<Etcd.PutRequest> puts = listCandidatePuts(request);
-        if (puts.isEmpty()) {
-            return commandExecutor
-                    .apply(command)
-                    .thenCompose(result -> KeyAdoption.rewriteAdoptedKeys(keyspace, call, request, result));
-        }
+        return puts.isEmpty()
+                ? commandExecutor.apply(command)
+                : keyspace.fetchFeatureLevel(FeatureLevel.KEY_ADOPTIONS)
+                        .thenCompose(level -> level < FeatureLevel.KEY_ADOPTIONS
+                                ? rewriteKeys(puts, command, commandExecutor)
+                                : commandExecutor.apply(command));
+    }
+
+    private static CompletableFuture<CommandResult> rewriteKeys(
+            List<Etcd.PutRequest> puts,
+            Command.Builder command,
+            Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         // The rewrites come first, so that the client reads the key's new revision.
         puts.forEach(put ->
                 command.getTxnBuilder().addFailure(0, TxnOperation.newBuilder().setTxn(createRewrite(put))));
@@ -70,12 +75,12 @@ public final class ClientRecipes {
                 .toList();
     }
 
-    static boolean isCandidatePut(Etcd.PutRequest put) {
+    private static boolean isCandidatePut(Etcd.PutRequest put) {
         return put.getLease() != 0 && QueueCalls.isCandidateKey(put.getKey(), put.getLease());
     }
 
     /** A comparison with another revision is excluded, because a rewrite would invalidate what its client reads. */
-    static boolean isExistenceCheck(Etcd.Compare compare) {
+    private static boolean isExistenceCheck(Etcd.Compare compare) {
         return compare.getRangeEnd().isEmpty()
                 && switch (compare.getTarget()) {
                     case CREATE -> compare.getCreateRevision() == 0;
@@ -86,7 +91,7 @@ public final class ClientRecipes {
     }
 
     /** The rewrite names its session, because a full node admits only ephemeral keys. */
-    static TxnRequest.Builder createRewrite(Etcd.PutRequest put) {
+    private static TxnRequest.Builder createRewrite(Etcd.PutRequest put) {
         return TxnRequest.newBuilder()
                 .addCompares(Compare.newBuilder().setKey(put.getKey()).setSessionId(put.getLease()))
                 .addSuccess(TxnOperation.newBuilder()

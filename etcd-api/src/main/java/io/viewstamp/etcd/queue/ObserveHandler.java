@@ -38,7 +38,11 @@ public final class ObserveHandler extends WaitingHandler<Etcd.LeaderRequest, Etc
         continueOrRetry(changeRevision == 0 ? keyspace.readAfterReleases(read) : keyspace.read(read), response -> {
             RangeResponse range = response.getRange();
             long revision = changeRevision == 0 ? range.getRevision() : changeRevision;
-            WatchRequest.Builder watch = WatchRequest.newBuilder().setStartRevision(revision + 1);
+            retryRevision = revision;
+            WatchRequest.Builder watch = WatchRequest.newBuilder()
+                    .setStartRevision(revision + 1)
+                    .setGatewayClientId(call.getConnection().clientId)
+                    .setIsContinuation(hasWatched);
             if (range.getKeyValuesCount() == 0) {
                 deferredWatch = watch.setKey(request.getKey()).setRangeEnd(request.getRangeEnd());
             } else {

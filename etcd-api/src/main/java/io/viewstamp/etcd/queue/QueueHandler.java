@@ -68,12 +68,21 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
             continueWith(grant, granted -> joinQueue(queueName, granted.getId(), value));
             return;
         }
-        writeCandidate(
+        // The first key of a queue is never withdrawn, so a call that arrives after its cancellation must not create
+        // one.
+        writeUnlessCancelled(
                 PutRequest.newBuilder()
                         .setKey(QueueCalls.getCandidateKey(name, lease))
                         .setValue(value)
-                        .setSessionId(lease),
+                        .setSessionId(lease)
+                        .setIsWithdrawable(true),
                 Compare.newBuilder().setModRevision(0));
+    }
+
+    private void writeUnlessCancelled(PutRequest.Builder put, Compare.Builder condition) {
+        CompletableFuture<Boolean> confirmation = call.confirmNotCancelled();
+        call.retainRequestDuring(confirmation);
+        continueWith(confirmation, _ -> writeCandidate(put, condition));
     }
 
     /**
@@ -106,15 +115,13 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                         Compare.Builder next = condition.getModRevision() == 0
                                 ? Compare.newBuilder().setModRevision(current.getModRevision())
                                 : Compare.newBuilder().setCreateRevision(current.getCreateRevision());
-                        CompletableFuture<Boolean> confirmation = call.confirmNotCancelled();
-                        call.retainRequestDuring(confirmation);
-                        continueWith(confirmation, _ -> writeCandidate(put, next));
+                        writeUnlessCancelled(put, next);
                         return;
                     }
                     candidate = stored.getFirst();
                     call.releaseRequest();
                     if (isEnded()) {
-                        withdrawCandidate(false);
+                        withdrawCandidate();
                     } else {
                         readState(0);
                     }
@@ -153,50 +160,52 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
         super.onEnd(isSuccessful);
         // The client of a stopping node repeats its call on another, and keeps its position.
         if (!isSuccessful && !call.isNodeStopping()) {
-            withdrawCandidate(false);
+            withdrawCandidate();
         }
     }
 
     /**
-     * Deletes the key only if no other call with the same lease can have been told that it is first. Before a retry, a
-     * client's own recipe may have adopted the key without rewriting it.
+     * Deletes the key unless a client may rely on it. Any read can have shown the first key of a queue as its leader, and a call
+     * that names a waiting key adopts it.
      */
-    private void withdrawCandidate(boolean isRetry) {
+    private void withdrawCandidate() {
         if (candidate == null) {
             return;
         }
-        TxnOperation.Builder deletion = TxnOperation.newBuilder()
-                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey()));
-        if (candidate.getVersion() > 1 || isRetry) {
-            RangeRequest.Builder queue = QueueCalls.selectFirstCandidate(name);
-            Compare.Builder isFirst = Compare.newBuilder()
-                    .setKey(queue.getKey())
-                    .setRangeEnd(queue.getRangeEnd())
-                    .setOperator(Compare.Operator.GREATER)
-                    .setCreateRevision(candidate.getCreateRevision() - 1);
-            deletion = TxnOperation.newBuilder()
-                    .setTxn(TxnRequest.newBuilder().addCompares(isFirst).addFailure(deletion));
-        }
+        RangeRequest.Builder queue = QueueCalls.selectFirstCandidate(name);
+        TxnRequest.Builder deletionUnlessFirst = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder()
+                        .setKey(queue.getKey())
+                        .setRangeEnd(queue.getRangeEnd())
+                        .setOperator(Compare.Operator.GREATER)
+                        .setCreateRevision(candidate.getCreateRevision() - 1))
+                .addFailure(TxnOperation.newBuilder()
+                        .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey())));
         TxnRequest.Builder txn = TxnRequest.newBuilder()
-                .addCompares(Compare.newBuilder().setKey(candidate.getKey()).setModRevision(candidate.getModRevision()))
-                .addSuccess(deletion);
+                .addCompares(Compare.newBuilder()
+                        .setKey(candidate.getKey())
+                        .setModRevision(candidate.getModRevision())
+                        .setExcludesAdopted(true))
+                .addSuccess(TxnOperation.newBuilder().setTxn(deletionUnlessFirst));
         long lease = candidate.getSessionId();
         Futures.onCompletion(keyspace.execute(Command.newBuilder().setTxn(txn), Context.ROOT), _ -> {}, error -> {
             boolean isTransient =
                     error instanceof UnavailableException || Futures.hasCode(error, FailureCode.OUTCOME_UNKNOWN);
             if (isTransient && !call.isNodeStopping()) {
-                var _ = keyspace.schedule(() -> withdrawCandidate(true), WITHDRAWAL_RETRY_DELAY);
+                var _ = keyspace.schedule(() -> withdrawCandidate(), WITHDRAWAL_RETRY_DELAY);
             } else {
                 LOG.debug("a candidate may stay queued until lease={} ends", lease, error);
             }
         });
     }
 
+    /** No grant waits for a limit, so these watches neither obey nor use up that of the connection. */
     private static WatchRequest.Builder selectDeletion(KeyValue keyValue, long readRevision) {
         return WatchRequest.newBuilder()
                 .setKey(keyValue.getKey())
                 .setStartRevision(readRevision + 1)
-                .setExcludePuts(true);
+                .setExcludePuts(true)
+                .setIsContinuation(true);
     }
 
     public static final class Lock extends QueueHandler<Etcd.LockRequest, Etcd.LockResponse> {

@@ -10,6 +10,7 @@ import io.viewstamp.etcd.call.CallHandler;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
@@ -28,6 +29,12 @@ abstract class WaitingHandler<Q, R> extends CallHandler<Q, R> {
 
     /** Identifies the current wait, so that the callbacks of earlier ones do nothing. */
     private long waitNumber;
+
+    /** The argument of {@link #readState} after a transient failure, unless that revision is compacted. */
+    long retryRevision;
+
+    /** A member has accepted a watch of this call. */
+    boolean hasWatched;
 
     WaitingHandler(EtcdCall<R> call, Keyspace keyspace) {
         super(call);
@@ -54,6 +61,7 @@ abstract class WaitingHandler<Q, R> extends CallHandler<Q, R> {
         StreamListener<WatchResponse> listener = new StreamListener<>() {
             @Override
             public void onMessage(WatchResponse response) {
+                hasWatched = true;
                 if (number == waitNumber && response.getEventsCount() > 0) {
                     stopWaiting();
                     readState(response.getEvents(0).getKeyValue().getModRevision());
@@ -90,11 +98,12 @@ abstract class WaitingHandler<Q, R> extends CallHandler<Q, R> {
     private void retryOrFail(Throwable error) {
         if (error instanceof UnavailableException
                 || error instanceof CompactedException
-                || error instanceof QuotaExceededException) {
+                || (error instanceof QuotaExceededException shortage
+                        && shortage.getFailure().getReason() != FailureReason.CLIENT_LIMITED)) {
             keyspace.schedule(
                     () -> {
                         if (!isEnded()) {
-                            readState(0);
+                            readState(error instanceof CompactedException ? 0 : retryRevision);
                         }
                     },
                     RETRY_DELAY);

@@ -22,7 +22,6 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnOperations;
 import io.viewstamp.protocol.TxnRequest;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -84,8 +83,7 @@ public final class ReleaseCall {
         return KeyCalls.executeTxn(
                 keyspace,
                 request,
-                command -> ClientRecipes.executeWithRewrites(
-                        keyspace, callContext, request, command, this::executeDeletions));
+                command -> ClientRecipes.executeWithRewrites(keyspace, request, command, this::executeDeletions));
     }
 
     private CompletableFuture<Etcd.HeaderResponse> executeForHeader(Command.Builder command) {
@@ -125,20 +123,8 @@ public final class ReleaseCall {
 
     /** Saves the first attempt for the keys of common lock recipes. A wrong guess costs only time. */
     private static boolean isProbablyLeased(DeleteRangeRequest deletion) {
-        return countLeaseDigits(deletion) >= MIN_LEASE_DIGIT_COUNT
-                || (deletion.getRangeEnd().isEmpty() && deletion.getKey().startsWith(PYTHON_LOCK_PREFIX));
-    }
-
-    /** Returns the digit count of LEASE if {@code deletion} has the single key NAME/LEASE, and otherwise 0. */
-    private static int countLeaseDigits(DeleteRangeRequest deletion) {
-        ByteString key = deletion.getKey();
-        int start = key.size();
-        while (start > 0 && HexFormat.isHexDigit(key.byteAt(start - 1))) {
-            start--;
-        }
-        int separatorIndex = start > 0 && key.byteAt(start - 1) == '-' ? start - 2 : start - 1;
-        return deletion.getRangeEnd().isEmpty() && separatorIndex >= 0 && key.byteAt(separatorIndex) == '/'
-                ? key.size() - start
-                : 0;
+        return deletion.getRangeEnd().isEmpty()
+                && (KeyCalls.countLeaseDigits(deletion.getKey()) >= MIN_LEASE_DIGIT_COUNT
+                        || deletion.getKey().startsWith(PYTHON_LOCK_PREFIX));
     }
 }

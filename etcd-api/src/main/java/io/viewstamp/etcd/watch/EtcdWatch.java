@@ -126,6 +126,7 @@ final class EtcdWatch {
                 .setStartRevision(getResumeRevision())
                 .setAcceptFragments(true)
                 .setGatewayClientId(stream.getConnection().clientId)
+                .setIsContinuation(completeRevision >= 0)
                 .setWithPrevious(request.getPrevKv())
                 .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
                 .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));

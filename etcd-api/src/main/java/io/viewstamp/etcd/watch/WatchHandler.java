@@ -329,6 +329,7 @@ public final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.Watc
         WatchRequest.Builder request = WatchRequest.newBuilder()
                 .setKey(KeyCalls.ZERO_BYTE)
                 .setStartRevision(revision)
+                .setIsContinuation(true)
                 .setExcludePuts(true)
                 .setExcludeDeletes(true);
         StreamListener<WatchResponse> listener = new StreamListener<>() {

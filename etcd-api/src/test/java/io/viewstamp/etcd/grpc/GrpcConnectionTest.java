@@ -245,13 +245,16 @@ class GrpcConnectionTest {
     }
 
     @Test
-    void deadlineResetsTheStream() throws Http2Exception {
+    void deadlineEndsTheCallWithItsStatus() throws Http2Exception {
         openStream(1, createHeaders().set("grpc-timeout", "1H"));
         assertThat(lastContext.getDeadline().timeRemaining(TimeUnit.MINUTES)).isBetween(55L, 60L);
 
         openStream(3, createHeaders().set("grpc-timeout", "0n"));
 
-        assertThat(readFrames()).map(Frame::type, Frame::streamId).hasToString("[(3, 3)]");
+        List<Frame> frames = readFrames();
+        assertThat(frames).map(Frame::type, Frame::streamId).hasToString("[(1, 3), (3, 3)]");
+        assertThat(frames.getFirst().headers.get("grpc-status")).hasToString("4");
+        assertThat(frames.getLast().payload.getInt()).isZero();
         assertThat(calls).map(ServerCall::isCancelled).containsExactly(false, true);
     }
 

@@ -20,6 +20,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
@@ -27,6 +28,7 @@ import io.viewstamp.protocol.TxnResponse;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,18 +77,65 @@ class KeyspaceTest {
         acquisition.getTxnBuilder().addComparesBuilder().setKey(KEY).setModRevision(0);
         int leaseIndex = findCommonPipeline(
                 Command.newBuilder().setOpenSession(OpenSessionRequest.getDefaultInstance()),
-                Command.newBuilder().setRevokeSession(SessionRef.getDefaultInstance()),
-                acquisition);
+                acquisition,
+                createRewritingAcquisition(acquisition));
         int deletionIndex = findCommonPipeline(
                 Command.newBuilder().setDeleteRange(deletion),
+                Command.newBuilder().setRevokeSession(SessionRef.getDefaultInstance()),
                 createTxn(delete, QueueCalls.selectKey(KEY)),
                 createTxn(TxnOperation.newBuilder().setTxn(createTxn(delete).getTxn())));
         int readingDeletionIndex = findCommonPipeline(
                 Command.newBuilder().setDeleteRange(deletion.toBuilder().setReturnPrevious(true)),
                 createTxn(delete, get));
 
-        assertThat(List.of(largeIndex, smallIndex, ephemeralIndex, leaseIndex, deletionIndex, readingDeletionIndex))
+        TxnOperation.Builder deleteLongKey =
+                TxnOperation.newBuilder().setDeleteRange(deletion.toBuilder().setKey(copyFromUtf8("k".repeat(4000))));
+        int largeDeletionIndex = findCommonPipeline(
+                createTxn(Collections.nCopies(17, delete).toArray(TxnOperation.Builder[]::new)),
+                createTxn(deleteLongKey, deleteLongKey));
+
+        assertThat(List.of(
+                        largeDeletionIndex,
+                        largeIndex,
+                        smallIndex,
+                        ephemeralIndex,
+                        leaseIndex,
+                        deletionIndex,
+                        readingDeletionIndex))
                 .doesNotHaveDuplicates();
+    }
+
+    private static Command.Builder createRewritingAcquisition(Command.Builder acquisition) {
+        Command.Builder command = acquisition.clone();
+        command.getTxnBuilder()
+                .addFailureBuilder()
+                .setPut(createPut(0, 7).setKeepValue(true).setReacquiresLock(true));
+        return command;
+    }
+
+    @Test
+    void deletionThatIsNoReleaseWaitsInAnotherPipeline() {
+        List<Boolean> releaseFlags = new ArrayList<>();
+        RawNamespace fullNamespace = createStub(RawNamespace.class, (_, _, arguments) -> {
+            pipelineIndexes.add((int) arguments[1]);
+            releaseFlags.add(((Request) arguments[2]).getWrite().getWaitsOnlyAsRelease());
+            return releaseFlags.getLast()
+                    ? CompletableFuture.failedFuture(ViewstampException.of(FailureCode.UNSUPPORTED, "no release"))
+                    : CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
+        });
+        Keyspace fullKeyspace = new Keyspace(
+                createStub(EventLoop.class, (_, _, _) -> null),
+                createStub(Admin.class, (_, _, _) -> null),
+                createStub(Namespace.class, (_, _, _) -> fullNamespace),
+                ClusterStatus.getDefaultInstance(),
+                "n1");
+
+        assertThat(fullKeyspace.execute(Command.newBuilder()
+                        .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(KEY))))
+                .isCompleted();
+
+        assertThat(releaseFlags).containsExactly(true, false);
+        assertThat(pipelineIndexes).doesNotHaveDuplicates();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.viewstamp.etcd.queue;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +25,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.ResourceBudget;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -98,9 +100,10 @@ class QueueBudgetTest {
                 createStub(Namespace.class, (_, _, _) -> raw),
                 ClusterStatus.getDefaultInstance(),
                 "n1");
+        ClientConnection connection = new ClientConnection(channel, connections, null);
         handler = new QueueHandler.Campaign(
                 new EtcdCall<>(
-                        new StubCall<>(EtcdMethods.CAMPAIGN, new ClientConnection(channel, connections, null)),
+                        new StubCall<>(EtcdMethods.CAMPAIGN, connection),
                         headers,
                         connections,
                         BufferBudget.Priority.LONG_CALL),
@@ -111,6 +114,8 @@ class QueueBudgetTest {
                 .setLease(1)
                 .setValue(ByteString.copyFrom(new byte[VALUE_BYTES]))
                 .build());
+        connection.onPingAcknowledged(
+                ByteBuffer.wrap("viewstmp".getBytes(US_ASCII)).getLong());
     }
 
     private void completeWrite(boolean isSuccessful) {

@@ -55,6 +55,12 @@ class LevelThreeReleaseTest {
             if (((Request) arguments[0]).hasAcquireTicket()) {
                 return CompletableFuture.failedFuture(ViewstampException.of(FailureCode.INVALID_ARGUMENT, "unknown"));
             }
+            if (((Request) arguments[0]).hasGetNamespaceInfo()) {
+                return CompletableFuture.completedFuture(Response.newBuilder()
+                        .setGetNamespaceInfo(
+                                NamespaceInfo.newBuilder().setRevision(revision).setFeatureLevel(featureLevel))
+                        .build());
+            }
             return CompletableFuture.completedFuture(Response.newBuilder()
                     .setGetSession(SessionInfo.newBuilder().setGeneration(GENERATION))
                     .build());
@@ -68,14 +74,7 @@ class LevelThreeReleaseTest {
                 .setLastConfirmationNumber(commands.size())
                 .build()));
     });
-    private final Namespace namespace = createStub(
-            Namespace.class,
-            (_, method, _) -> method.getName().equals("getRaw")
-                    ? raw
-                    : CompletableFuture.completedFuture(NamespaceInfo.newBuilder()
-                            .setRevision(revision)
-                            .setFeatureLevel(featureLevel)
-                            .build()));
+    private final Namespace namespace = createStub(Namespace.class, (_, _, _) -> raw);
     private final EventLoop loop = createStub(EventLoop.class, (_, _, _) -> null);
     private final Keyspace keyspace = new Keyspace(
             loop, createStub(Admin.class, (_, _, _) -> null), namespace, ClusterStatus.getDefaultInstance(), "n1");

@@ -52,6 +52,7 @@ class EtcdWatchTest {
     private final BufferBudget bufferBudget = new BufferBudget(budget);
     private final List<EtcdCall<Etcd.WatchResponse>> calls = new ArrayList<>();
     private final List<StreamListener<WatchResponse>> listeners = new ArrayList<>();
+    private final List<WatchRequest> requests = new ArrayList<>();
     private long nowMillis;
     private int openingCount;
     private int silentOpeningNumber;
@@ -77,6 +78,16 @@ class EtcdWatchTest {
         listeners.getFirst().onError(ViewstampException.of(FailureCode.QUOTA_EXCEEDED, "memory_bytes"));
 
         assertThat(responses.stream().map(Etcd.WatchResponse::getCanceled)).containsExactly(true);
+    }
+
+    @Test
+    void onlyAReopenedWatchIsAContinuation() {
+        runWatches(20);
+
+        assertThat(requests)
+                .filteredOn(request -> !request.getIsContinuation())
+                .hasSize(WATCH_COUNT)
+                .hasSizeLessThan(requests.size());
     }
 
     @Test
@@ -159,6 +170,7 @@ class EtcdWatchTest {
     private CompletableFuture<Watch> openWatch(
             WatchRequest request, StreamListener<WatchResponse> listener, int fragmentCount) {
         listeners.add(listener);
+        requests.add(request);
         AtomicBoolean isClosed = new AtomicBoolean();
         // A request without puts only pins the history.
         if (!request.getExcludePuts() && ++openingCount != silentOpeningNumber) {

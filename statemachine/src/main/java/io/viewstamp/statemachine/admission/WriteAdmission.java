@@ -3,6 +3,7 @@ package io.viewstamp.statemachine.admission;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CompactRequest;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.TxnOperation;
@@ -156,6 +157,13 @@ public final class WriteAdmission {
         admittedRecordCount = cost.getRecordCount();
         WritePriority priority = isExempt ? WritePriority.RELEASE : handler.getPriority(command, estimator);
         if (!hasCapacity(priority)) {
+            if (write.getWaitsOnlyAsRelease()
+                    && priority != WritePriority.RELEASE
+                    && !context.admitsWrite(priority, admittedBytes)) {
+                throw new RequestException(
+                        FailureCode.UNSUPPORTED,
+                        "the write has waits_only_as_release, and must wait with priority=" + priority);
+            }
             return false;
         }
         boolean mayUseReserve = shortfall != null

@@ -31,7 +31,8 @@ final class GetResponse extends ClientResponse {
     }
 
     private int getKeyLength() {
-        return (char) RecordLayout.CHARS.get(source, recordStart + RecordLayout.KEY_LENGTH_OFFSET);
+        return (char) RecordLayout.CHARS.get(source, recordStart + RecordLayout.KEY_LENGTH_OFFSET)
+                & RecordLayout.KEY_LENGTH_MASK;
     }
 
     private long getField(int fieldOffset) {

@@ -20,6 +20,11 @@ public final class RecordLayout {
     public static final int KEY_LENGTH_OFFSET = 32;
     public static final int HEADER_BYTES = 34;
 
+    /** From feature level 5, the two bits above the key length hold the key's adoption state. */
+    public static final int KEY_LENGTH_BITS = 14;
+
+    public static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
+
     /** Reads copy such a record; a larger one is immutable, and shared with responses. */
     public static final int MAX_MUTABLE_BYTES = 1024;
 

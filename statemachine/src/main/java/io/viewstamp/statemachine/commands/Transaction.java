@@ -1,8 +1,11 @@
 package io.viewstamp.statemachine.commands;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.PutResponse;
@@ -11,21 +14,25 @@ import io.viewstamp.protocol.TxnOperationResult;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.keys.AdoptionState;
 import io.viewstamp.statemachine.keys.DeletionGuard;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.KeyReader;
+import io.viewstamp.statemachine.keys.KeyStore;
 import io.viewstamp.statemachine.keys.KeyTree;
 import io.viewstamp.statemachine.keys.RangeRead;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.keys.ResponseLimit;
 import io.viewstamp.statemachine.legacy.LockKeys;
 import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.tickets.KeyAdoptions;
 import io.viewstamp.statemachine.work.ResumableTask;
 import io.viewstamp.statemachine.work.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes a transaction. As in etcd, all comparisons, nested ones included, see the state before the first operation. */
@@ -40,11 +47,27 @@ public final class Transaction implements ResumableTask<TxnResponse> {
 
     private final Branch root;
 
+    /** For a read. */
     public Transaction(NamespaceState state, KeyReader reader, TxnRequest request) {
-        this(state, reader, request, DeletionGuard.NONE);
+        this(state, reader, request, DeletionGuard.NONE, KeyAdoptions::checkRead);
     }
 
+    /** For a write. */
     Transaction(NamespaceState state, KeyReader reader, TxnRequest request, DeletionGuard guard) {
+        this(state, reader, request, guard, KeyAdoptions::adoptKeys);
+    }
+
+    private Transaction(
+            NamespaceState state,
+            KeyReader reader,
+            TxnRequest request,
+            DeletionGuard guard,
+            BiConsumer<KeyStore, TxnRequest> adoption) {
+        if (request.getAdoptsKeys()
+                && state.keys.getEphemeralKeyCount() > 0
+                && state.hasFeatureLevel(FeatureLevel.KEY_ADOPTIONS)) {
+            adoption.accept(state.keys, request);
+        }
         this.state = state;
         this.guard = guard;
         this.reader = reader;
@@ -179,6 +202,9 @@ public final class Transaction implements ResumableTask<TxnResponse> {
                 : PutResponse.getDefaultInstance();
         budget.chargeRecord(value.size() + (previous == null ? 0 : previous.length));
         state.keys.put(key, previous, value, sessionId);
+        if (request.getIsWithdrawable() && state.hasFeatureLevel(FeatureLevel.KEY_ADOPTIONS)) {
+            state.keys.setAdoptionState(requireNonNull(state.keys.tree.get(key)), AdoptionState.WITHDRAWABLE);
+        }
         state.recordRewrite(previous, sessionId, request.getReacquiresLock());
         return response;
     }
@@ -213,6 +239,9 @@ public final class Transaction implements ResumableTask<TxnResponse> {
     }
 
     private boolean holdsFor(Compare compare, byte[] record) {
+        if (compare.getExcludesAdopted() && Records.getAdoptionState(record) == AdoptionState.ADOPTED) {
+            return false;
+        }
         int order = switch (compare.getTargetCase()) {
             case VERSION -> Long.compare(Records.getVersion(record), compare.getVersion());
             case CREATE_REVISION -> Long.compare(Records.getCreateRevision(record), compare.getCreateRevision());

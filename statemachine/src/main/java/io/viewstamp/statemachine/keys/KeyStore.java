@@ -157,6 +157,12 @@ public final class KeyStore {
         updateIndexes(tree.put(key, record), record);
     }
 
+    /** Sets the {@link AdoptionState} of a current record, without a revision or a change in the history. */
+    public void setAdoptionState(byte[] record, int state) {
+        snapshots.onRecordReplaced(record);
+        load(Records.copyWithAdoptionState(record, state));
+    }
+
     private static boolean isShrunk(byte[] previous, int newLength) {
         return previous.length - newLength > MAX_COPIED_SHRINKAGE_BYTES;
     }

@@ -91,6 +91,24 @@ public final class QueueIndex {
         return records;
     }
 
+    /** Returns true if no key of the queue of {@code record} is older. Returns false for a long queue that cannot be indexed. */
+    public boolean isKnownFirst(byte[] record) {
+        ByteString prefix = getPrefix(record);
+        if (prefix.isEmpty()) {
+            return false;
+        }
+        ByteString end = prefix.substring(0, prefix.size() - 1).concat(ByteString.copyFrom(new byte[] {'/' + 1}));
+        long revision = Records.getCreateRevision(record);
+        NavigableSet<byte[]> queue = indexQueue(
+                RangeRequest.newBuilder().setKey(prefix).setRangeEnd(end).build());
+        if (queue != null) {
+            return Records.getCreateRevision(queue.first()) >= revision;
+        }
+        KeyRange range = KeyRange.of(prefix, end);
+        return tree.countRecords(range) < MIN_QUEUE_LENGTH
+                && tree.scan(range, false, other -> Records.getCreateRevision(other) >= revision);
+    }
+
     private static boolean isQueueRead(RangeRequest request) {
         ByteString start = request.getKey();
         ByteString end = request.getRangeEnd();

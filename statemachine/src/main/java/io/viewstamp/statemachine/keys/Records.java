@@ -2,6 +2,8 @@ package io.viewstamp.statemachine.keys;
 
 import static io.viewstamp.statemachine.codec.RecordLayout.CHARS;
 import static io.viewstamp.statemachine.codec.RecordLayout.CREATE_REVISION_OFFSET;
+import static io.viewstamp.statemachine.codec.RecordLayout.KEY_LENGTH_BITS;
+import static io.viewstamp.statemachine.codec.RecordLayout.KEY_LENGTH_MASK;
 import static io.viewstamp.statemachine.codec.RecordLayout.KEY_LENGTH_OFFSET;
 import static io.viewstamp.statemachine.codec.RecordLayout.LONGS;
 import static io.viewstamp.statemachine.codec.RecordLayout.MAX_MUTABLE_BYTES;
@@ -30,7 +32,8 @@ public final class Records {
     static boolean canOverwrite(byte[] record, ByteString value, long sessionId) {
         return record.length <= MAX_MUTABLE_BYTES
                 && record.length == getKeyEnd(record) + value.size()
-                && getSessionId(record) == sessionId;
+                && getSessionId(record) == sessionId
+                && getAdoptionState(record) == AdoptionState.NONE;
     }
 
     /** Turns {@code record} into its next version. Unlike a new array, it need not be copied by the collector. */
@@ -88,7 +91,18 @@ public final class Records {
 
     /** Returns the size of the header and the key. */
     public static int getKeyEnd(byte[] record) {
-        return HEADER_BYTES + (char) CHARS.get(record, KEY_LENGTH_OFFSET);
+        return HEADER_BYTES + ((char) CHARS.get(record, KEY_LENGTH_OFFSET) & KEY_LENGTH_MASK);
+    }
+
+    /** Returns one of the constants of {@link AdoptionState}. */
+    public static int getAdoptionState(byte[] record) {
+        return (char) CHARS.get(record, KEY_LENGTH_OFFSET) >>> KEY_LENGTH_BITS;
+    }
+
+    static byte[] copyWithAdoptionState(byte[] record, int state) {
+        byte[] copy = record.clone();
+        CHARS.set(copy, KEY_LENGTH_OFFSET, (char) ((getKeyEnd(record) - HEADER_BYTES) | (state << KEY_LENGTH_BITS)));
+        return copy;
     }
 
     public static byte[] copyKey(byte[] record) {

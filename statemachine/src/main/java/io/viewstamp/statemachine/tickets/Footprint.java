@@ -44,6 +44,12 @@ final class Footprint {
         return footprint;
     }
 
+    static Footprint fromTxn(TxnRequest txn) {
+        Footprint footprint = new Footprint();
+        footprint.addTxn(txn);
+        return footprint;
+    }
+
     /** Returns the footprint of those puts of {@code command} that can write an ephemeral key. */
     static Footprint fromEphemeralPuts(Command command) {
         Footprint footprint = new Footprint();

@@ -37,6 +37,7 @@ public final class TicketTable {
             .build();
 
     private final ServiceContext context;
+    private final KeyStore keys;
     private final TicketIndex index;
     private final Long2ObjectLinkedOpenHashMap<Ticket> ticketsByNumber = new Long2ObjectLinkedOpenHashMap<>(0);
 
@@ -54,6 +55,7 @@ public final class TicketTable {
 
     public TicketTable(ServiceContext context, KeyStore keys) {
         this.context = context;
+        this.keys = keys;
         this.index = new TicketIndex(keys);
     }
 
@@ -106,6 +108,10 @@ public final class TicketTable {
         Failure refusal = findRefusal(read, true);
         if (refusal != null) {
             throw new RequestException(refusal);
+        }
+        // A transaction may execute later than this check, and therefore has its own.
+        if (read.hasRange() && keys.getEphemeralKeyCount() > 0) {
+            KeyAdoptions.checkRead(keys, Footprint.fromRequest(read));
         }
     }
 

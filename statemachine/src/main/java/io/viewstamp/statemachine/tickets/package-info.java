@@ -1,4 +1,4 @@
-/** The primary's release tickets, which order a release of the etcd API before all calls that start after its cancellation. */
+/** Orders the releases and withdrawals of the etcd API against the calls that start after their cancellation. */
 @NullMarked
 package io.viewstamp.statemachine.tickets;
 

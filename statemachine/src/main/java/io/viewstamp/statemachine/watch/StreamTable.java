@@ -79,7 +79,8 @@ public final class StreamTable {
             checkStreamCount(2 * MAX_STREAM_COUNT, 0);
         } else {
             // A client reopens an established stream without a timeout.
-            checkLimits(usage, request.getTimeoutMillis() == 0);
+            checkLimits(
+                    usage, request.getTimeoutMillis() == 0, request.getWatch().getIsContinuation());
         }
         ResponseStream stream = switch (request.getBodyCase()) {
             case WATCH -> watches.createWatch(request, caller);
@@ -100,9 +101,9 @@ public final class StreamTable {
     }
 
     /** The limits of a client do not apply to a resumption, which would end an established stream. */
-    private void checkLimits(ClientStreams.Usage usage, boolean isResumed) {
+    private void checkLimits(ClientStreams.Usage usage, boolean isResumed, boolean isContinuation) {
         long maxClientCount = state.configuration.getWatchesPerClient();
-        if (!isResumed && maxClientCount > 0 && usage.streamCount >= maxClientCount) {
+        if (!isResumed && !isContinuation && maxClientCount > 0 && usage.streamCount >= maxClientCount) {
             throw RequestException.newClientLimitExceeded("watches_per_client", maxClientCount);
         }
         int spareCount = isResumed ? 0 : usage.streamCount / SPARE_DIVISOR;

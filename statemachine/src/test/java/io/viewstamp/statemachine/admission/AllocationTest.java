@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.TestCaller;
@@ -141,6 +142,23 @@ class AllocationTest {
                 registerClient(), delete("key", ""), resign("election", sessionId, 0), closeSession(sessionId))) {
             group.execute(command);
         }
+    }
+
+    @Test
+    void writeThatWaitsOnlyAsAReleaseFailsOnlyIfItFreesNothingInTheCriticalWindow() {
+        group.execute(put("key", "value"));
+        Request.Builder absentDeletion = Requests.write(delete("absent", ""));
+        Request.Builder release = Requests.write(delete("key", ""));
+        List.of(absentDeletion, release)
+                .forEach(request -> request.getWriteBuilder().setWaitsOnlyAsRelease(true));
+        assertThat(group.call(absentDeletion).hasWrite()).isTrue();
+
+        group.minWritePriority = WritePriority.RELEASE;
+        assertThat(group.getFailureCode(absentDeletion)).isEqualTo(FailureCode.UNSUPPORTED);
+        group.areWritesThrottled = true;
+        assertThat(group.getFailureCode(release)).isEqualTo(FailureCode.OVERLOADED);
+        group.areWritesThrottled = false;
+        assertThat(group.call(release).hasWrite()).isTrue();
     }
 
     @Test

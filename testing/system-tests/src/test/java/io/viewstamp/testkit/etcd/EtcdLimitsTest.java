@@ -10,9 +10,12 @@ import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,6 +66,65 @@ class EtcdLimitsTest {
     }
 
     @Test
+    void observersCountForTheirOwnConnectionAndSkipNoLeader() throws InterruptedException {
+        createNamespace("observers", NamespaceConfiguration.newBuilder().setWatchesPerClient(1));
+        List<EtcdClient> observers =
+                Stream.generate(() -> connect("observers")).limit(8).toList();
+        try (EtcdClient leader = connect("observers")) {
+            Etcd.CampaignRequest.Builder campaign =
+                    Etcd.CampaignRequest.newBuilder().setName(KEY).setLease(leader.grantLease(600));
+            Etcd.LeaderKey leaderKey =
+                    leader.call(EtcdMethods.CAMPAIGN, campaign.build()).getLeader();
+            Etcd.LeaderRequest election =
+                    Etcd.LeaderRequest.newBuilder().setName(KEY).build();
+            List<BlockingQueue<Long>> observedVersions = new ArrayList<>();
+            for (EtcdClient observer : observers) {
+                BlockingQueue<Long> versions = new LinkedBlockingQueue<>();
+                observedVersions.add(versions);
+                var stream = observer.openStream(
+                        EtcdMethods.OBSERVE,
+                        response -> versions.add(response.getKv().getVersion()),
+                        _ -> versions.add(-1L));
+                stream.request(Integer.MAX_VALUE);
+                stream.sendMessage(election);
+                stream.halfClose();
+                assertThat(versions.take()).isOne();
+            }
+
+            for (int count = 0; count < 20; count++) {
+                leader.call(
+                        EtcdMethods.PROCLAIM,
+                        Etcd.ProclaimRequest.newBuilder().setLeader(leaderKey).build());
+            }
+
+            for (BlockingQueue<Long> versions : observedVersions) {
+                for (long version = 2; version <= 21; version++) {
+                    assertThat(versions.take()).isEqualTo(version);
+                }
+            }
+        } finally {
+            observers.forEach(EtcdClient::close);
+        }
+    }
+
+    @Test
+    void observationBeyondTheLimitOfItsConnectionFails() {
+        createNamespace("observer", NamespaceConfiguration.newBuilder().setWatchesPerClient(1));
+        try (EtcdClient client = connect("observer");
+                WatchStream watches = new WatchStream(client)) {
+            watches.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(KEY));
+            assertThat(watches.takeResponse().getCreated()).isTrue();
+
+            assertThatThrownBy(client.startCall(
+                                    EtcdMethods.OBSERVE,
+                                    Etcd.LeaderRequest.newBuilder().setName(KEY).build(),
+                                    1)
+                            .firstResponse()::join)
+                    .hasMessageContainingAll("RESOURCE_EXHAUSTED", "watches_per_client=1");
+        }
+    }
+
+    @Test
     void backlogBehindTheWriteRateDelaysNoLock() {
         createNamespace("rate", NamespaceConfiguration.newBuilder().setWritesPerSecond(1));
         try (EtcdClient client = connect("rate")) {
@@ -102,6 +164,13 @@ class EtcdLimitsTest {
                             () -> client.callAsync(EtcdMethods.RANGE, get, Duration.ofMinutes(1)))
                     .limit(200)
                     .toList();
+
+            // The first deletion of a key without a lease reads the namespace's feature level.
+            client.call(
+                    EtcdMethods.DELETE_RANGE,
+                    Etcd.DeleteRangeRequest.newBuilder()
+                            .setKey(ByteString.copyFromUtf8("absent/1"))
+                            .build());
 
             // The gets end after 10 s, and the read rate would spread these locks over 15 s.
             for (int count = 0; count < 15; count++) {

@@ -8,10 +8,13 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,28 +69,91 @@ class EtcdQueueTest extends EtcdClusterTest {
         }
     }
 
-    enum AcquisitionForm {
+    enum AdoptionForm {
         RECIPE,
         NESTED,
         OVERSIZED,
-        WRITING
+        WRITING,
+        RANGE,
+        COMPARISON
     }
 
-    private static Etcd.TxnRequest convertAcquisition(Etcd.TxnRequest recipe, AcquisitionForm form) {
+    private static void adoptKey(EtcdClient adopter, ByteString key, long lease, AdoptionForm form) {
+        Etcd.TxnRequest recipe = createAcquisition(key, lease);
         Etcd.TxnRequest.Builder txn = recipe.toBuilder();
         switch (form) {
             case RECIPE -> {}
             case NESTED -> txn.clearSuccess().clearFailure().addFailureBuilder().setTxn(recipe);
             case OVERSIZED -> txn.addAllFailure(Collections.nCopies(100, recipe.getFailure(0)));
             case WRITING -> txn.addFailureBuilder().getPutBuilder().setKey(copyFromUtf8("other"));
+            case COMPARISON -> txn.clearSuccess().clearFailure();
+            case RANGE -> {
+                assertThat(adopter.call(EtcdMethods.RANGE, recipe.getFailure(0).getRange())
+                                .getKvsList())
+                        .map(Etcd.KeyValue::getVersion)
+                        .containsExactly(1L);
+                return;
+            }
         }
-        return txn.build();
+        assertThat(adopter.call(EtcdMethods.TXN, txn.build()).getSucceeded()).isFalse();
     }
 
-    /** The second waiter's key is not adopted. Its removal shows that the node has handled both cancellations. */
     @ParameterizedTest
-    @CsvSource({"12, RECIPE", "-12, RECIPE", "81985529216486895, RECIPE", "12, NESTED", "12, OVERSIZED", "12, WRITING"})
-    void failedLockKeepsAKeyThatAClientRecipeHasAdopted(long lease, AcquisitionForm form) {
+    @CsvSource({
+        "12, RECIPE",
+        "-12, RECIPE",
+        "81985529216486895, RECIPE",
+        "12, NESTED",
+        "12, OVERSIZED",
+        "12, WRITING",
+        "12, RANGE",
+        "12, COMPARISON"
+    })
+    void failedLockKeepsAKeyThatItsClientHasAdopted(long lease, AdoptionForm form) {
+        assertThat(isKeyKeptAfterFailedLock(lease, (other, key) -> adoptKey(other, key, lease, form)))
+                .isTrue();
+    }
+
+    @Test
+    void failedLockKeepsAKeyThatWasShownAsTheLeader() {
+        assertThat(isKeyKeptAfterFailedLock(12, (other, key) -> {
+                    keys.delete(listQueue(other).getFirst());
+                    assertThat(other.call(
+                                            EtcdMethods.LEADER,
+                                            Etcd.LeaderRequest.newBuilder()
+                                                    .setName(copyFromUtf8("lock"))
+                                                    .build())
+                                    .getKv()
+                                    .getKey())
+                            .isEqualTo(key);
+                }))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("A listing does not adopt the waiting key of a failed etcd Lock or Campaign")
+    void failedLockKeepsAWaitingKeyThatWasListedAfterTheCancellation() {
+        assertThat(isKeyKeptAfterFailedLock(
+                        12, (other, key) -> assertThat(listQueue(other)).contains(key)))
+                .isTrue();
+    }
+
+    private static List<ByteString> listQueue(EtcdClient reader) {
+        Etcd.RangeRequest queue = Etcd.RangeRequest.newBuilder()
+                .setKey(copyFromUtf8("lock/"))
+                .setRangeEnd(copyFromUtf8("lock0"))
+                .build();
+        return reader.call(EtcdMethods.RANGE, queue).getKvsList().stream()
+                .sorted(Comparator.comparingLong(Etcd.KeyValue::getCreateRevision))
+                .map(Etcd.KeyValue::getKey)
+                .toList();
+    }
+
+    /**
+     * Runs {@code action} between the cancellation of a waiting Lock and its node's withdrawal. A second waiter's key is not
+     * adopted; its removal shows that the node has handled both cancellations.
+     */
+    private boolean isKeyKeptAfterFailedLock(long lease, BiConsumer<EtcdClient, ByteString> action) {
         client.call(EtcdMethods.LOCK, createLockRequest());
         client.call(
                 EtcdMethods.LEASE_GRANT,
@@ -96,7 +162,7 @@ class EtcdQueueTest extends EtcdClusterTest {
                         .setTtlSeconds(600)
                         .build());
         Etcd.LockRequest abandonedLock = createLockRequest();
-        ByteString adoptedKey = copyFromUtf8("lock/" + Long.toString(lease, 16));
+        ByteString key = copyFromUtf8("lock/" + Long.toString(lease, 16));
         String abandonedKey = "lock/" + Long.toHexString(abandonedLock.getLease());
         try (EtcdClient other = connectToOtherNode()) {
             try (EtcdClient waiters = new EtcdClient(backup.getEtcdAddress(), namespace)) {
@@ -104,16 +170,20 @@ class EtcdQueueTest extends EtcdClusterTest {
                         EtcdMethods.LOCK,
                         abandonedLock.toBuilder().setLease(lease).build(),
                         1);
+                Polling.waitUntil(
+                        "the first waiter's key",
+                        EtcdClient.TIMEOUT,
+                        () -> keys.get(key).isPresent());
                 waiters.startCall(EtcdMethods.LOCK, abandonedLock, 1);
                 Polling.waitUntil(
-                        "the waiters' keys",
+                        "the second waiter's key",
                         EtcdClient.TIMEOUT,
-                        () -> keys.list("lock/").entries().size() == 3);
+                        () -> keys.get(abandonedKey).isPresent());
+                // A call withdraws its key only once it knows the result of its write.
+                waitForDelayedCalls();
                 backup.pause();
             }
-            assertThat(other.call(EtcdMethods.TXN, convertAcquisition(createAcquisition(adoptedKey, lease), form))
-                            .getSucceeded())
-                    .isFalse();
+            action.accept(other, key);
         }
 
         backup.resume();
@@ -122,26 +192,19 @@ class EtcdQueueTest extends EtcdClusterTest {
                 EtcdClient.TIMEOUT,
                 () -> keys.get(abandonedKey).isEmpty());
         waitForDelayedCalls();
-
-        assertThat(keys.get(adoptedKey)).isPresent();
+        return keys.get(key).isPresent();
     }
 
     @Test
-    void largestRewrittenAcquisitionStaysWithinTheLimits() {
-        long lease = client.grantLease(600);
-        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
-        for (int index = 0; index < 64; index++) {
-            txn.mergeFrom(
-                    createAcquisition(copyFromUtf8("k".repeat(2900) + index + "/" + Long.toHexString(lease)), lease));
-            txn.addCompareBuilder().setKey(copyFromUtf8("absent")).setVersion(0);
-        }
-        Etcd.TxnRequest acquisition = txn.clearFailure().build();
-        long revision = client.call(EtcdMethods.TXN, acquisition).getHeader().getRevision();
+    void lockThatArrivesAfterItsCancellationTakesNoFreeLock() {
+        Etcd.LockRequest request = createLockRequest();
+        backup.pause();
+        assertThatThrownBy(client.callAsync(EtcdMethods.LOCK, request, Duration.ofSeconds(1))::join)
+                .hasMessageContaining("DEADLINE_EXCEEDED");
+        backup.resume();
+        waitForDelayedCalls();
 
-        Etcd.TxnResponse response = client.call(EtcdMethods.TXN, acquisition);
-
-        assertThat(response.getHeader().getRevision()).isEqualTo(revision + 1);
-        assertThat(response.getResponsesList()).isEmpty();
+        assertThat(keys.list("lock/").entries()).isEmpty();
     }
 
     @Test
@@ -154,7 +217,7 @@ class EtcdQueueTest extends EtcdClusterTest {
 
         assertThat(response.getSucceeded()).isFalse();
         assertThat(response.getHeader().getRevision())
-                .isEqualTo(revision + 1)
+                .isEqualTo(revision)
                 .isEqualTo(response.getResponses(0).getRange().getKvs(0).getModRevision());
         assertThat(response.getResponsesList())
                 .map(result -> result.getRange().getKvs(0))
