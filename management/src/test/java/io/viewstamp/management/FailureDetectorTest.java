@@ -56,6 +56,28 @@ class FailureDetectorTest {
     }
 
     @Test
+    void recurringPausesOfASlowWatcherDoNotHideAFailure() {
+        backup.pauseFor(ofSeconds(60));
+        // The watcher runs for 4.5 s in total, and never for the 2.5 s of its timeout at once.
+        for (int cycle = 0; cycle < 3; cycle++) {
+            otherBackup.pauseFor(ofMillis(400));
+            cluster.runFor(ofMillis(1900));
+        }
+        assertThat(otherBackup.manager.isReachable(backup.name)).isFalse();
+    }
+
+    @Test
+    void slowWatcherSuspectsNobodyAfterPausesOfAllNodes() {
+        for (int pauseMillis = 250; pauseMillis < 8000; pauseMillis += 130) {
+            for (TestNode node : cluster.getRunningNodes()) {
+                node.pauseFor(ofMillis(pauseMillis));
+            }
+            cluster.runFor(ofMillis(pauseMillis + 333));
+        }
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
     void refusedConnectionFailsTheNodeAtOnce() {
         primary.kill();
         cluster.runFor(ofMillis(5));

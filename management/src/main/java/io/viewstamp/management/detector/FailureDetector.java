@@ -442,7 +442,10 @@ public final class FailureDetector {
             peer.probe.extendDeadline(delayNanos);
             long fullTimeoutNanos = computeTimeout(peer, peer.promisedNanos, nowNanos);
             long extendedNanos = peer.deadlineNanos + delayNanos - nowNanos;
-            peer.deadlineNanos = nowNanos + (paused ? fullTimeoutNanos : Math.min(extendedNanos, fullTimeoutNanos));
+            // Restarting the timeout of a slow watch would let recurring pauses hide a failure.
+            long remainingNanos =
+                    paused ? Math.max(extendedNanos, computeTimeout(peer, tickNanos, nowNanos)) : extendedNanos;
+            peer.deadlineNanos = nowNanos + Math.min(remainingNanos, fullTimeoutNanos);
         }
     }
 
