@@ -30,7 +30,7 @@ class ViewstampClusterTest {
     @RegisterExtension
     static final ViewstampCluster CLUSTER = new ViewstampCluster();
 
-    private static final Duration SHORT_TTL = Duration.ofSeconds(2);
+    private static final Duration SHORT_TTL = Duration.ofSeconds(6);
     private static final Duration LONG_TTL = Duration.ofSeconds(60);
 
     @Test

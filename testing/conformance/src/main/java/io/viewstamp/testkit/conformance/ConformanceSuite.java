@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class ConformanceSuite implements AutoCloseable {
     /** The case has passed if {@code violations} is empty. */
     record CaseResult(String name, List<String> violations, long checkedOperationCount, long durationMillis) {}
+
+    /** The cases share one adapter and one cluster, so more of them at once would delay each other's renewals. */
+    private static final int MAX_CONCURRENT_CASE_COUNT = 16;
 
     private final List<String> adapterCommand;
     private final @Nullable Path outputDirectory;
@@ -66,17 +71,18 @@ final class ConformanceSuite implements AutoCloseable {
 
     /** Runs the cases without node faults concurrently, and then the others one at a time. */
     List<CaseResult> runCases(List<Case> cases, Defect defect, Consumer<CaseResult> listener) {
-        List<CompletableFuture<CaseResult>> concurrentRuns = cases.stream()
-                .filter(testCase -> !testCase.hasNodeFaults())
-                .map(testCase -> CompletableFuture.supplyAsync(
-                        () -> runCase(testCase, defect), task -> new Thread(task).start()))
-                .toList();
-        Stream<CaseResult> serialRuns =
-                cases.stream().filter(Case::hasNodeFaults).map(testCase -> runCase(testCase, defect));
-        List<CaseResult> results = new ArrayList<>();
-        Stream.concat(concurrentRuns.stream().map(CompletableFuture::join), serialRuns)
-                .forEachOrdered(listener.andThen(results::add));
-        return results;
+        try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_CASE_COUNT)) {
+            List<CompletableFuture<CaseResult>> concurrentRuns = cases.stream()
+                    .filter(testCase -> !testCase.hasNodeFaults())
+                    .map(testCase -> CompletableFuture.supplyAsync(() -> runCase(testCase, defect), executor))
+                    .toList();
+            Stream<CaseResult> serialRuns =
+                    cases.stream().filter(Case::hasNodeFaults).map(testCase -> runCase(testCase, defect));
+            List<CaseResult> results = new ArrayList<>();
+            Stream.concat(concurrentRuns.stream().map(CompletableFuture::join), serialRuns)
+                    .forEachOrdered(listener.andThen(results::add));
+            return results;
+        }
     }
 
     @Override

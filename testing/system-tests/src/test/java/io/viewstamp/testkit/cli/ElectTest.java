@@ -49,6 +49,9 @@ class ElectTest {
             echo $(setsid bash -c 'ulimit -S -x hard; sleep 600 >/dev/null 2>&1 & echo $!')
             """;
 
+    /** The watchdog has 15% of this to end a tree. {@link WatchdogDeadlineTest} checks its deadline exactly. */
+    private static final String TTL = "15s";
+
     private static LocalCluster cluster;
     private final CommandRunner cli = new CommandRunner(cluster.getEndpoints());
 
@@ -141,7 +144,7 @@ class ElectTest {
 
     @Test
     void partitionedLeaderEndsItsTreeBeforeTheSuccessorLeads() throws Exception {
-        Process elect = startTree("partitioned");
+        Process elect = startTree("partitioned", TTL);
         List<Long> pids = readPids(elect);
 
         cluster.getProxy().isolate(FaultProxy.CLIENTS);
@@ -152,7 +155,7 @@ class ElectTest {
 
     @Test
     void treeOfPausedLeaderEndsBeforeTheSuccessorLeads() throws Exception {
-        Process elect = startTree("paused");
+        Process elect = startTree("paused", TTL);
         List<Long> pids = readPids(elect);
 
         Signal.STOP.sendToProcess(elect.pid());
@@ -164,23 +167,23 @@ class ElectTest {
 
     @Test
     void treeOfKilledLeaderEndsBeforeTheSuccessorLeads() throws Exception {
-        Process elect = startTree("killed");
+        Process elect = startTree("killed", "60s");
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(elect.pid());
 
-        assertEndedBeforeSuccessor("killed", pids);
+        assertEndedDuringGrant("killed", pids);
     }
 
     @Test
     void daemonThatResetsItsLimitsEndsWithAKilledLeader() throws Exception {
         Process elect =
-                cli.startProcess("elect", "daemon", "--ttl", "3s", "--", "sh", "-c", UNMARKED_DAEMON + "sleep 600");
+                cli.startProcess("elect", "daemon", "--ttl", "60s", "--", "sh", "-c", UNMARKED_DAEMON + "sleep 600");
         List<Long> pids = readPids(elect);
 
         killBeforeWatchdogRuns(elect);
 
-        assertEndedBeforeSuccessor("daemon", pids);
+        assertEndedDuringGrant("daemon", pids);
     }
 
     @Test
@@ -366,24 +369,24 @@ class ElectTest {
     void shellOptionsOfTheCallerDoNotDisableTheWatchdog() throws Exception {
         Process elect = cli.startThroughLauncher(
                 Map.of("TREE", PROCESS_TREE, "SHELLOPTS", "errexit:nounset"),
-                "elect settings --ttl 3s -- sh -c \"unset SHELLOPTS; $TREE\"");
+                "elect settings --ttl 60s -- sh -c \"unset SHELLOPTS; $TREE\"");
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(elect.pid());
 
-        assertEndedBeforeSuccessor("settings", pids);
+        assertEndedDuringGrant("settings", pids);
     }
 
     /** With all ten digits, a split pid has only empty fields, so a failure signals no other process. */
     @Test
     void fieldSeparatorsOfTheCallerDoNotDisableTheWatchdog() throws Exception {
         Process elect = cli.startThroughLauncher(
-                Map.of("TREE", PROCESS_TREE, "IFS", "0123456789"), "elect separators --ttl 5s -- sh -c \"$TREE\"");
+                Map.of("TREE", PROCESS_TREE, "IFS", "0123456789"), "elect separators --ttl 60s -- sh -c \"$TREE\"");
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(elect.pid());
 
-        assertEndedBeforeSuccessor("separators", pids);
+        assertEndedDuringGrant("separators", pids);
     }
 
     @Test
@@ -438,7 +441,7 @@ class ElectTest {
     @Test
     void treeOfAKilledReaperEndsBeforeTheSuccessorLeads() throws Exception {
         Process elect = cli.startProcess(
-                "elect", "reaper", "--ttl", "3s", "--", "sh", "-c", UNMARKED_DAEMON + "echo $PPID; sleep 600");
+                "elect", "reaper", "--ttl", TTL, "--", "sh", "-c", UNMARKED_DAEMON + "echo $PPID; sleep 600");
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(readPids(elect).getFirst());
@@ -449,12 +452,15 @@ class ElectTest {
     /** Each process of the chain starts the next and exits, so a list of processes is outdated before it is read. */
     @Test
     void chainOfForksEndsBeforeTheLeaderResigns(@TempDir Path directory) throws Exception {
-        Path steps = directory.resolve("steps");
-        String chain = "step() { echo >>\"$0\" && (($1 < 5000)) && { step $(($1 + 1)) & }; }; step 0";
-        Process elect = cli.startProcess("elect", "chain", "--ttl", "3s", "--", "bash", "-c", chain, steps.toString());
+        Path steps = Files.createFile(directory.resolve("steps"));
+        // The chain ends by itself only when the test's directory is deleted.
+        String chain = "trap '' TERM; [ -e \"$1\" ] && echo >>\"$1\" && { sh -c \"$0\" \"$0\" \"$1\" & }";
+        Process elect = cli.startProcess("elect", "chain", "--", "sh", "-c", chain, chain, steps.toString());
 
-        assertThat(elect.waitFor()).isZero();
+        assertThat(elect.waitFor(CommandRunner.TIMEOUT)).isTrue();
+        assertThat(elect.exitValue()).isZero();
         long stepCount = Files.size(steps);
+        assertThat(stepCount).isGreaterThan(1);
         Thread.sleep(500);
         assertThat(steps).hasSize(stepCount);
     }
@@ -519,8 +525,8 @@ class ElectTest {
                 .pid();
     }
 
-    private Process startTree(String election) {
-        return cli.startProcess("elect", election, "--ttl", "3s", "--", "sh", "-c", PROCESS_TREE);
+    private Process startTree(String election, String ttl) {
+        return cli.startProcess("elect", election, "--ttl", ttl, "--", "sh", "-c", PROCESS_TREE);
     }
 
     private static List<Long> readPids(Process elect) throws IOException {
@@ -536,6 +542,15 @@ class ElectTest {
             session.campaign(election, "successor");
             assertThat(pids).noneMatch(ElectTest::isRunning);
         }
+    }
+
+    /** For a TTL of 60 s, at which the watchdog's deadline is at least 31 s away. */
+    private void assertEndedDuringGrant(String election, List<Long> pids) {
+        Polling.waitUntil(
+                "the end of pids=" + pids,
+                Duration.ofSeconds(10),
+                () -> pids.stream().noneMatch(ElectTest::isRunning));
+        assertThat(cli.run("leader " + election).exitCode()).isZero();
     }
 
     /** Unlike ProcessHandle.isAlive(), counts a zombie as ended. */

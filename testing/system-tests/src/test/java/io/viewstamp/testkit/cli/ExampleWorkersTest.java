@@ -30,7 +30,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ExampleWorkersTest {
     private static final int SHARD_COUNT = 6;
-    private static final int TTL_SECONDS = 3;
+
+    /** The watchdog has 15% of this to end a paused worker. WatchdogDeadlineTest checks its deadline exactly. */
+    private static final int TTL_SECONDS = 12;
+
     private static final Pattern STEP = Pattern.compile("working shard=(\\d+) token=(\\d+)\n");
 
     private final Map<String, Process> workers = new HashMap<>();

@@ -359,7 +359,8 @@ class ShardsTest {
 
     @Test
     void partitionedWorkerRejoinsButNeverDisplacesItsSuccessor() throws Exception {
-        Process worker = startWorker("partitioned --shards 1 --worker old --instance-id pod --ttl 3s", WORKER);
+        // The command has 15% of the TTL to release its shard. WatchdogDeadlineTest checks that deadline exactly.
+        Process worker = startWorker("partitioned --shards 1 --worker old --instance-id pod --ttl 15s", WORKER);
         expectLines(worker, "acquired 0");
         expireSession("old");
         expectLines(worker, "lost 0");

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.conformance.cases;
 
+import java.time.Duration;
 import java.util.List;
 
 /** All cases of the suite. */
@@ -35,7 +36,7 @@ public final class Cases {
             new Case("sessions", ElectionCases::checkSessions),
             new Case("elections", ElectionCases::checkElections),
             new Case("refused-grant-stream", ElectionCases::checkRefusedGrantStream),
-            new Case("delayed-renewal", DeadlineCases::checkDelayedRenewal),
+            createDelayedRenewalCase(DeadlineCases.TTL),
             new Case("retried-renewal", DeadlineCases::checkRetriedRenewal),
             new Case("retried-opening", DeadlineCases::checkRetriedOpening),
             new Case("lost-grants", DeadlineCases::checkLostGrants),
@@ -55,6 +56,11 @@ public final class Cases {
             new Case("node-faults", NodeFaultCase::checkNodeFaults, true));
 
     private Cases() {}
+
+    /** The case misses a wrong deadline if a stall delays the response by 11% of {@code ttl}. */
+    public static Case createDelayedRenewalCase(Duration ttl) {
+        return new Case("delayed-renewal", context -> DeadlineCases.checkDelayedRenewal(context, ttl));
+    }
 
     /** Throws {@link IllegalArgumentException} for an unknown name. */
     public static Case findCase(String name) {

@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A client stops leading by its own clock, before the cluster can grant a successor. */
 final class DeadlineCases {
-    private static final Duration TTL = Duration.ofSeconds(9);
+    static final Duration TTL = Duration.ofSeconds(9);
 
     private DeadlineCases() {}
 
@@ -94,21 +94,21 @@ final class DeadlineCases {
     }
 
     /** For a client that keeps waiting for an attempt. The delay is below what remains of the previous deadline. */
-    static void checkDelayedRenewal(CaseContext context) {
-        checkDeadline(context, new DelayedRenewals(TTL.multipliedBy(45).dividedBy(100), false));
+    static void checkDelayedRenewal(CaseContext context, Duration ttl) {
+        checkDeadline(context, ttl, new DelayedRenewals(ttl.multipliedBy(45).dividedBy(100), false));
     }
 
     /** For a client that abandons a late attempt, and gives each further one more time. */
     static void checkRetriedRenewal(CaseContext context) {
-        checkDeadline(context, new DelayedRenewals(TTL.dividedBy(5), true));
+        checkDeadline(context, TTL, new DelayedRenewals(TTL.dividedBy(5), true));
     }
 
-    private static void checkDeadline(CaseContext context, DelayedRenewals renewals) {
+    private static void checkDeadline(CaseContext context, Duration ttl, DelayedRenewals renewals) {
         RecordingClient other = context.connect();
         Invocation otherSession = other.openSession();
         RecordingClient client = context.connectThroughProxy();
         client.put("k", "connected");
-        RemoteCandidate leader = client.startCampaign(client.openSession(TTL), "e");
+        RemoteCandidate leader = client.startCampaign(client.openSession(ttl), "e");
         leader.awaitToken();
         // The emulated defect has a deadline only after the response to a renewal.
         awaitRenewal(client);
@@ -117,7 +117,7 @@ final class DeadlineCases {
         waitUntil("a renewal", renewals::hasForwarded);
 
         // A client that accepts late responses and sends overlapping attempts never lets the proxy close by itself.
-        long closeNanos = System.nanoTime() + TTL.toNanos() / 2;
+        long closeNanos = System.nanoTime() + ttl.toNanos() / 2;
         long lastLeadingNanos = awaitLoss(leader, () -> {
             if (System.nanoTime() - closeNanos > 0) {
                 renewals.close();
@@ -126,7 +126,7 @@ final class DeadlineCases {
                 successor.sampleLeadership();
             }
         });
-        checkWithinTtl(lastLeadingNanos, renewals.close(), "the last renewal");
+        checkWithinTtl(ttl, lastLeadingNanos, renewals.close(), "the last renewal");
         other.call(successor.createFencedPut("k", "successor"));
         client.start(leader.createFencedPut("k", "stale")).awaitError("fenced", "");
     }
@@ -166,7 +166,7 @@ final class DeadlineCases {
             DelayedRenewals noRenewals = new DelayedRenewals(Duration.ZERO, false);
             noRenewals.close();
             client.getProxy().setInterceptor(noRenewals);
-            checkWithinTtl(awaitLoss(leader, () -> {}), arrivalNanos.join(), "open_session");
+            checkWithinTtl(TTL, awaitLoss(leader, () -> {}), arrivalNanos.join(), "open_session");
         }
     }
 
@@ -212,8 +212,8 @@ final class DeadlineCases {
     }
 
     /** The cluster may grant a successor one TTL after a request has arrived, however late its response is. */
-    private static void checkWithinTtl(long lastLeadingNanos, long arrivalNanos, String request) {
-        long excessMillis = TimeUnit.NANOSECONDS.toMillis(lastLeadingNanos - arrivalNanos) - TTL.toMillis();
+    private static void checkWithinTtl(Duration ttl, long lastLeadingNanos, long arrivalNanos, String request) {
+        long excessMillis = TimeUnit.NANOSECONDS.toMillis(lastLeadingNanos - arrivalNanos) - ttl.toMillis();
         checkTrue(
                 excessMillis <= 0,
                 "is_leader was true " + excessMillis + " ms after the TTL since " + request + " was sent");
