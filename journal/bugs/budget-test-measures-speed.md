@@ -7,4 +7,4 @@ read ends after 3.7 to 5.0 s. After 7 s the node gives the documented error for 
 
 A first guess was that the calls had been refused for buffers, and that the client forgot this reason at its next success. Keeping the reason changed nothing, so that change was undone.
 
-**Fix.** The test repeats a call that has timed out. Every call must still end with a result or a refusal that names a budget, and some must be refused.
+**Fix.** The test repeats a call that has timed out, unless that error came within half of the timeout. Every call must still end with a result or a refusal that names a budget, and some must be refused.

@@ -24,6 +24,8 @@ assertions, but no longer showed that a TTL of 3 s or 2 s suffices, so those TTL
 **An attempt that was undone.** With a TTL of 10 s, `ElectTest` survived injected stalls of the watchdog (0 of 6 runs failed, instead of 5), and a separate test sampled
 the watchdog's latency. An independent tester (a model) showed that a kill deadline which is 1 s late would then pass, so the TTL of 3 s stays.
 
+**Later,** these four tests got longer TTLs after all, beside [exact checks of the watchdog](loosened-and-timing-dependent-tests.md#timing).
+
 **Made strict again.** `ResourceFailureTest` lists once, over a link whose delay makes the listing last for seconds. The outage in `MonitoringTest` waits only for gossip and
 for the replicas, which detect it independently, and then samples each other metric and the page once. A namespace page is still requested again if its node could not read it within 3 s.
 

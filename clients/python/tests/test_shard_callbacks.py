@@ -21,13 +21,28 @@ def test_release_timeout_starts_with_the_callback(namespace, name, monkeypatch):
             tokens[shard] = viewstamp.FencingToken.for_shard(name, shard, token)
 
         def on_released(self, shard, reason):
-            time.sleep(1)
+            time.sleep(0.25)
             namespace.with_fence(tokens[shard]).put(f"{name}/{shard}", reason.value)
 
-    options = viewstamp.ShardOptions(release_timeout=4)
-    with namespace.open_session(60).join_shard_set(name, 6, "w", Listener(), options):
-        wait_until(lambda: len(tokens) == 6)
-    assert [entry.value_string for entry in namespace.list(name).entries] == ["resigned"] * 6
+    options = viewstamp.ShardOptions(release_timeout=5)
+    with namespace.open_session(60).join_shard_set(name, 24, "w", Listener(), options):
+        wait_until(lambda: len(tokens) == 24)
+    assert [entry.value_string for entry in namespace.list(name).entries] == ["resigned"] * 24
+
+
+def test_callbacks_that_compute_use_few_threads(namespace, name):
+    threads = []
+
+    class Listener(RecordingListener):
+        def on_acquired(self, shard, token):
+            end_time = time.thread_time() + 0.02
+            while time.thread_time() < end_time:
+                sum(range(1000))
+            threads.append(threading.current_thread())
+
+    namespace.open_session(60).join_shard_set(name, 200, "w", Listener())
+    wait_until(lambda: len(threads) == 200)
+    assert len(set(threads)) < 50
 
 
 def test_pool_hardly_grows_while_the_event_loop_is_late():

@@ -537,8 +537,6 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     void burstOfShortCallbacksUsesFewPlatformThreads() {
         Set<Thread> threads = ConcurrentHashMap.newKeySet();
         Object lock = new Object();
-        long[] lastStartNanos = {System.nanoTime()};
-        long[] stallCount = {0};
         List<CompletableFuture<Void>> puts = Stream.generate(() -> pooledNamespace
                         .putAsync("key", "value")
                         .thenRun(() -> {
@@ -546,9 +544,6 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
                                 threads.add(Thread.currentThread());
                             }
                             synchronized (lock) {
-                                long nowNanos = System.nanoTime();
-                                stallCount[0] += (nowNanos - lastStartNanos[0]) / 50_000_000;
-                                lastStartNanos[0] = nowNanos;
                                 LockSupport.parkNanos(1_000_000);
                             }
                         }))
@@ -556,8 +551,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
                 .toList();
         waitUntil(() -> puts.stream().allMatch(CompletableFuture::isDone));
 
-        // Each stall of the machine may double the pool.
-        assertThat(threads.size()).isPositive().isLessThan(150 << Math.min(stallCount[0], 10));
+        assertThat(threads.size()).isPositive().isLessThan(150);
     }
 
     @Test

@@ -164,6 +164,9 @@ final class ScriptedCluster implements Transport {
             loop.execute(() -> listener.onClosed("connection refused"));
         } else {
             node.links.add(link);
+            if (node.reportsAcceptance) {
+                loop.execute(listener::onConnected);
+            }
         }
         return link;
     }
@@ -186,6 +189,9 @@ final class ScriptedCluster implements Transport {
         int featureLevel = FeatureLevel.CURRENT;
         int pingCount;
         long roundTripMillis;
+
+        /** If true, the host accepts each connection at once, however long the handshake takes. */
+        boolean reportsAcceptance;
 
         /** Overrides the cluster's route. */
         Route ownRoute;

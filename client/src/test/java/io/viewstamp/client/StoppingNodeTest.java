@@ -35,10 +35,10 @@ class StoppingNodeTest extends ScriptedTest {
 
     @Test
     void stoppingNodeServesUntilTheHandshakeWithAnotherHasEnded() {
-        // The scripted transport reports no accepted connection, so a longer handshake would be suspected.
-        b.roundTripMillis = 70;
+        b.reportsAcceptance = true;
+        b.roundTripMillis = 300;
         announceStop();
-        loop.advanceMillis(130);
+        loop.advanceMillis(590);
         readFrom(a);
         assertThat(b.takeAll(WATCH)).isEmpty();
 

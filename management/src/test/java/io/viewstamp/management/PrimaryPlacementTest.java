@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.management.OracleProtocol.Group;
 import io.viewstamp.management.OracleProtocol.Transfer;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -148,13 +149,10 @@ class PrimaryPlacementTest {
                 .allSatisfy((group, successor) -> assertThat(group.primary).isEqualTo(successor));
     }
 
-    /**
-     * No placement gets the busiest node below the mean rate, or below the rate of the hottest group. The case of three
-     * nodes misses the target ratio of 1.25, because none of its groups is idle enough for an exchange.
-     */
+    /** No placement gets the busiest node below the mean rate, or below the rate of the hottest group. */
     @ParameterizedTest
-    @CsvSource({"1, 3, 60, 1.3", "2, 6, 300, 1.25", "3, 6, 300, 1.25", "4, 18, 90, 1.25"})
-    void noisyZipfLoadIsBalancedWithoutOscillation(long seed, int nodeCount, int groupCount, double maxRateRatio) {
+    @CsvSource({"1, 3, 60", "2, 6, 300", "3, 6, 300", "4, 18, 90"})
+    void noisyZipfLoadIsBalancedWithoutOscillation(long seed, int nodeCount, int groupCount) {
         TestCluster cluster = TestCluster.create(seed, nodeCount, groupCount);
         List<Group> ranking = startZipfLoad(cluster, 0.3);
         DoubleSummaryStatistics initialRates = summarizeNodeRates(cluster, ranking);
@@ -171,9 +169,17 @@ class PrimaryPlacementTest {
                 maxRate / lowerBound,
                 transferCount,
                 cluster.protocol.transfers.size() - transferCount);
-        assertThat(maxRate).isLessThan(maxRateRatio * lowerBound);
+        assertThat(maxRate).isLessThan(1.25 * lowerBound);
         assertThat(cluster.protocol.transfers).hasSize(transferCount);
         assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedFailure("on three nodes the busiest can keep up to 1.6 times the mean request rate")
+    void threeNodesReachTheTargetRatioWithEverySeed() {
+        for (long seed = 1; seed <= 24; seed++) {
+            noisyZipfLoadIsBalancedWithoutOscillation(seed, 3, 60);
+        }
     }
 
     @ParameterizedTest

@@ -36,8 +36,13 @@ public final class DataDirectoryFuzzer implements StorageListener {
     }
 
     public static void fuzzerTestOneInput(byte[] data) throws IOException {
+        checkDirectory(data, Manifest.INITIAL_VERSION);
+        checkDirectory(data, Manifest.INHERITING_VERSION);
+    }
+
+    private static void checkDirectory(byte[] data, int formatVersion) throws IOException {
         DataDirectoryFuzzer fuzzer = new DataDirectoryFuzzer(new FuzzInput(data));
-        fuzzer.writeDirectory();
+        fuzzer.writeDirectory(formatVersion);
         List<String> logs;
         try {
             logs = fuzzer.openAndDescribeLogs(1);
@@ -72,7 +77,7 @@ public final class DataDirectoryFuzzer implements StorageListener {
         return input.readIndex(32) == 1 ? input.readNumber() : validValue;
     }
 
-    private void writeDirectory() throws IOException {
+    private void writeDirectory(int formatVersion) throws IOException {
         Mount mount = disk.mount();
         long runNumber = readField(1);
         WalRun run = new WalRun(
@@ -82,7 +87,7 @@ public final class DataDirectoryFuzzer implements StorageListener {
                 (int) readField(SEGMENT_SIZE_BYTES),
                 readField(1),
                 readField(1));
-        new Manifest(Manifest.INHERITING_VERSION, OPTIONS.nodeName(), List.of(), run).writeTo(mount);
+        new Manifest(formatVersion, OPTIONS.nodeName(), List.of(), run).writeTo(mount);
         if (input.readBoolean()) {
             mount.create(new WatermarkStore.Watermark(readField(1), readField(RUN_ID), input.readNumber()));
         }

@@ -48,7 +48,7 @@ final class Watcher implements DriverNamespace.WatchListener {
      * also recorded after a timeout, and the checker reports the events that a stalled watch did not deliver.
      */
     CompletableFuture<Void> finishAfterLoad() {
-        return finish(LoopContext.STEP_TIMEOUT_NANOS / 3, (revision, lagDescription) -> {
+        return finish((revision, lagDescription) -> {
             LoggerFactory.getLogger(Watcher.class)
                     .warn("{}, so the checker will report its later events as missing", lagDescription);
             record(Call.watchProgress(watchId), Result.atRevision(revision));
@@ -57,7 +57,7 @@ final class Watcher implements DriverNamespace.WatchListener {
 
     /** As {@link #finishAfterLoad}, but a timeout fails the step. An overload can delay a watch that skips no event. */
     CompletableFuture<Void> finishUnderLoad() {
-        return finish(LoopContext.STEP_TIMEOUT_NANOS, (_, lagDescription) -> {
+        return finish((_, lagDescription) -> {
             throw new IllegalStateException(lagDescription);
         });
     }
@@ -66,10 +66,10 @@ final class Watcher implements DriverNamespace.WatchListener {
         watch = null;
     }
 
-    private CompletableFuture<Void> finish(long timeoutNanos, BiConsumer<Long, String> onTimeout) {
+    private CompletableFuture<Void> finish(BiConsumer<Long, String> onTimeout) {
+        long deadlineNanos = System.nanoTime() + LoopContext.STEP_TIMEOUT_NANOS / 3;
         return context.retry(() -> target.get(prefix))
-                .thenCompose(
-                        response -> awaitProgress(response.revision(), System.nanoTime() + timeoutNanos, onTimeout));
+                .thenCompose(response -> awaitProgress(response.revision(), deadlineNanos, onTimeout));
     }
 
     private CompletableFuture<Void> awaitProgress(

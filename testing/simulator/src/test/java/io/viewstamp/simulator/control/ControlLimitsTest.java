@@ -8,6 +8,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ControlLimitsTest {
     @Test
     void deletedNamespaceLeavesASmallRecord() {
+        assertThat(measureCatalogAroundDeletions().growthBytes()).isBetween(20L, 20L * 300);
+    }
+
+    @Test
+    @ExpectedFailure("the records of deleted namespaces are never collected")
+    void recordsOfDeletedNamespacesAreCollected() {
+        CatalogSize size = measureCatalogAroundDeletions();
+
+        assertThat(size.growthBytes()).isLessThan(size.initialBytes());
+    }
+
+    private record CatalogSize(long initialBytes, long growthBytes) {}
+
+    private static CatalogSize measureCatalogAroundDeletions() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         long initialBytes = cluster.getStatus("n1").getCatalog().getStoredBytes();
         for (int index = 0; index < 20; index++) {
@@ -28,22 +43,32 @@ class ControlLimitsTest {
 
         cluster.runForMillis(600_000);
 
-        assertThat(cluster.getStatus("n1").getCatalog().getStoredBytes() - initialBytes)
-                .isBetween(20L, 20L * 300);
+        return new CatalogSize(
+                initialBytes, cluster.getStatus("n1").getCatalog().getStoredBytes() - initialBytes);
     }
 
     @Test
     void removedNodeStaysRecordedAsRemoved() {
+        assertThat(listNodesAfterRemoval())
+                .filteredOn(node -> node.getState().equals("removed"))
+                .map(NodeStatus::getName)
+                .containsExactly("n4");
+    }
+
+    @Test
+    @ExpectedFailure("the records of removed nodes are never collected")
+    void recordsOfRemovedNodesAreCollected() {
+        assertThat(listNodesAfterRemoval()).hasSize(3);
+    }
+
+    private static List<NodeStatus> listNodesAfterRemoval() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(4, 1);
         cluster.getNode("n4").kill();
         cluster.run("n1", Requests.remove("n4", false));
 
         cluster.runForMillis(600_000);
 
-        assertThat(cluster.getStatus("n1").getNodesList())
-                .filteredOn(node -> node.getState().equals("removed"))
-                .map(NodeStatus::getName)
-                .containsExactly("n4");
+        return cluster.getStatus("n1").getNodesList();
     }
 
     @Test

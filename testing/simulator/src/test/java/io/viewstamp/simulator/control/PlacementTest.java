@@ -7,6 +7,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,20 @@ class PlacementTest {
         cluster.getNode("n1").kill();
         cluster.runForMillis(1_000);
         assertThat(cluster.getStatus("n3", "orders").getPrimary()).isEqualTo(expectedPrimary);
+    }
+
+    /** A stall of 900 ms is too short to count as a failure. */
+    @Test
+    @ExpectedFailure("a view change does not skip a successor whose event loop has stalled once")
+    void failoverSkipsASuccessorAfterOneStall() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"));
+        cluster.getNode("n2").stallReplicaLoop(0, 900);
+        cluster.runForMillis(2_500);
+
+        cluster.getNode("n1").kill();
+        cluster.runForMillis(1_000);
+        assertThat(cluster.getStatus("n3", "orders").getPrimary()).isEqualTo("n3");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,19 @@ class DetectionTest extends ScriptedFailureTest {
         writes.forEach(client::await);
         assertThat(client.findPrimary()).isIn(backups);
         assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("a single pause of a busy primary changes the view if no other node has had one")
+    void isolatedPauseOfABusyPrimaryCausesNoViewChange() {
+        startCluster();
+        writeFor(2_000);
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(200);
+        writeFor(1_000);
+
+        assertThat(countViewChanges()).isEqualTo(initialCount);
     }
 
     @Test
@@ -115,7 +129,7 @@ class DetectionTest extends ScriptedFailureTest {
         int initialCount = countViewChanges();
 
         cluster.getNode(currentPrimary).pause(10_000);
-        writeFor(100);
+        writeFor(85);
 
         assertThat(countViewChanges()).isGreaterThan(initialCount);
     }

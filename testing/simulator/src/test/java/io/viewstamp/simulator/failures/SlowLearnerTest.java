@@ -7,6 +7,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,28 @@ class SlowLearnerTest extends ScriptedFailureTest {
 
     @Test
     void slowLearnerFailsNoWriteAndJoinsOnceTheWritesEnd() {
+        startReplacement();
+        writeFor(30);
+        assertThat(listMembers()).contains("n3");
+        for (int round = 0; round < 20 && listMembers().contains("n3"); round++) {
+            cluster.runForMillis(10_000);
+        }
+
+        assertThat(listMembers()).containsExactlyInAnyOrder("n1", "n2", "n4");
+    }
+
+    @Test
+    @ExpectedFailure("a new member that fetches less than 0.8 MB/s joins only once the clients write less than that")
+    void deadMemberIsReplacedUnderContinuousWrites() {
+        startReplacement();
+        for (int round = 0; round < 20 && listMembers().contains("n3"); round++) {
+            writeFor(10);
+        }
+
+        assertThat(listMembers()).containsExactlyInAnyOrder("n1", "n2", "n4");
+    }
+
+    private void startReplacement() {
         cluster = ScriptedCluster.startInitialized(4, seed);
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         client = new ScriptedClient(cluster, "worker");
@@ -39,13 +62,6 @@ class SlowLearnerTest extends ScriptedFailureTest {
                 .callAsync(AdminRequest.newBuilder()
                         .setRemoveNode(RemoveNodeRequest.newBuilder().setNode("n3"))
                         .build());
-        writeFor(30);
-        assertThat(listMembers()).contains("n3");
-        for (int round = 0; round < 20 && listMembers().contains("n3"); round++) {
-            cluster.runForMillis(10_000);
-        }
-
-        assertThat(listMembers()).containsExactlyInAnyOrder("n1", "n2", "n4");
     }
 
     /** Writes up to 1 MB a second. */

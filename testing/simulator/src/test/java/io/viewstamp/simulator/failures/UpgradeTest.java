@@ -19,14 +19,18 @@ import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that announces an earlier feature level stands for the release with that level. */
 class UpgradeTest extends ScriptedFailureTest {
@@ -59,6 +63,22 @@ class UpgradeTest extends ScriptedFailureTest {
             assertThat(failure.getCode()).isEqualTo(FailureCode.FAILED_PRECONDITION);
             assertThat(failure.getMessage()).contains("feature_level=" + FeatureLevel.CURRENT, "upgrade node n5");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.MIN_SUPPORTED, FeatureLevel.CURRENT - 1})
+    void downgradeIsARestartAfterTheLastOutdatedNodeWasPausedBeyondTheReplacementTimeout(int outdatedLevel) {
+        cluster = ScriptedCluster.startWithReplacementTimeout(
+                4, seed, NodeOptions.DEFAULT.withFeatureLevel(outdatedLevel), Duration.ofSeconds(10));
+        List.of("n1", "n2", "n3").forEach(node -> restartWithLevel(node, FeatureLevel.CURRENT));
+
+        cluster.getNode("n4").pause(45_000);
+        cluster.runForMillis(50_000);
+
+        assertThat(getGroupLevel("default")).isEqualTo(outdatedLevel);
+        assertThat(cluster.getStatus("n1").getCatalog().getFeatureLevel()).isEqualTo(outdatedLevel);
+        List.of("n1", "n2").forEach(node -> restartWithLevel(node, outdatedLevel));
+        cluster.waitUntilHealthy("default");
     }
 
     @Test

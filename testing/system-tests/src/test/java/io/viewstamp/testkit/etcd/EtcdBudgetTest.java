@@ -31,6 +31,7 @@ import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.testkit.cluster.ClusterOptions;
@@ -143,9 +144,12 @@ class EtcdBudgetTest {
     /** Whether the node gets through all queued calls within its timeout of 7 s depends on the speed of the machine. */
     private static <Q, R> CompletableFuture<Status> callUntilAnswered(
             EtcdClient client, MethodDescriptor<Q, R> method, Q request) {
+        // The same error long before the timeout is a failure.
+        long earliestTimeoutNanos = System.nanoTime() + Keyspace.TIMEOUT.toNanos() / 2;
         return client.startCall(method, request, 1)
                 .status()
                 .thenComposeAsync(status -> TIMEOUT_ERRORS.contains(String.valueOf(status.getDescription()))
+                                && System.nanoTime() - earliestTimeoutNanos > 0
                         ? callUntilAnswered(client, method, request)
                         : CompletableFuture.completedFuture(status));
     }

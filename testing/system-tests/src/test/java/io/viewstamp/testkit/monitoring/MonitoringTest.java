@@ -48,6 +48,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class MonitoringTest {
     private static final String RATE_METRIC = "viewstamp_namespace_requests_per_second";
+
+    /** The two metrics that name a limited number of namespaces. RequestMetricsTest checks that limit. */
+    private static final Pattern REQUEST_SERIES = Pattern.compile(
+            "viewstamp_request_(duration_seconds_(bucket|count|sum)|errors_total)\\{(code=\"\\w+\",)?name=\"\\w+\",operation=\"\\w+\"(,le=\"[^\"]+\")?}");
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @TempDir
@@ -105,7 +110,8 @@ class MonitoringTest {
                 cluster.getNodes().stream().collect(Collectors.toMap(node -> node, MonitoringTest::scrapeSeries));
         values.values()
                 .forEach(series -> series.keySet()
-                        .removeIf(name -> name.startsWith(RATE_METRIC) || name.contains("operation=\"")));
+                        .removeIf(name -> name.startsWith(RATE_METRIC)
+                                || REQUEST_SERIES.matcher(name).matches()));
         return values;
     }
 

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -22,6 +23,7 @@ import io.viewstamp.testkit.history.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes without faults. */
 final class KeyCases {
@@ -127,14 +129,21 @@ final class KeyCases {
         keys.forEach(key -> client.getHandle().call("put", "key", key, "value", value));
         // A key that is deleted between two pages stays in the list, whose pages all have one revision.
         client.getProxy().setInterceptor(new Interceptor() {
+            private @Nullable RangeResponse firstPage;
+
             @Override
-            public void onResponse(ProxiedConnection connection, Request request, Response response) {
-                // A client may repeat its request for the first page, and rightly use a response from after a deletion.
-                boolean isFirstPage = request.getRange().getKey().toStringUtf8().equals("large/");
-                if (response.getRange().getMore() && !isFirstPage) {
+            public synchronized void onResponse(ProxiedConnection connection, Request request, Response response) {
+                if (!response.hasRange()
+                        || !request.getRange().getKey().toStringUtf8().equals("large/")) {
+                    connection.sendToClient(response);
+                    return;
+                }
+                if (firstPage == null) {
+                    firstPage = response.getRange();
                     reference.delete(keys.getLast());
                 }
-                connection.sendToClient(response);
+                // A client may repeat a late request. Every attempt gets the page from before the deletion.
+                connection.sendToClient(response.toBuilder().setRange(firstPage).build());
             }
         });
         long revision = reference.getInfo().getRevision();
