@@ -86,6 +86,12 @@ public final class MemoryLedger {
     /** Of connections, queues and placements, at the last {@link #update}. */
     private ReplicaUsage otherUsage = ReplicaUsage.NONE;
 
+    /** The sum of {@link ReplicaAccount#restartBytes}. */
+    private long restartBytes;
+
+    /** What {@link #reserveStateAsPrimary} has granted since that sum was last 0. */
+    private long grantedDuringRestartBytes;
+
     private long correctionBytes;
     private DiskSpace disk = DiskSpace.UNLIMITED;
 
@@ -130,9 +136,11 @@ public final class MemoryLedger {
         if (account != null) {
             setUsage(account, ReplicaUsage.NONE);
             setLacksDiskSpace(account, false);
+            setRestartBytes(account, 0);
             account.isClosed = true;
             placements.remove(groupId);
-            addStateBytes(-REPLICA_BYTES - account.reservedBytes);
+            addLoadingBytes(-account.reservedBytes);
+            addStateBytes(-REPLICA_BYTES);
         }
     }
 
@@ -166,12 +174,56 @@ public final class MemoryLedger {
         updatePlan();
     }
 
+    private void addLoadingBytes(long bytes) {
+        replicaUsage = replicaUsage.add(ReplicaUsage.ofLoadingState(bytes), 1);
+        updatePlan();
+    }
+
+    /** Sets an upper estimate of the stored state that {@code account} is loading after a restart, or 0 at the end of that. */
+    public synchronized void setRestartBytes(ReplicaAccount account, long bytes) {
+        if (!account.isClosed) {
+            restartBytes += bytes - account.restartBytes;
+            account.restartBytes = bytes;
+            grantedDuringRestartBytes = restartBytes == 0 ? 0 : grantedDuringRestartBytes;
+        }
+    }
+
     private void updatePlan() {
         ReplicaUsage usage = replicaUsage.add(otherUsage, 1).add(ReplicaUsage.ofState(correctionBytes), 1);
         plan = new MemoryPlan(
                 budget.getLimits().heapBytes(), usage, disk.getLogLimitBytes(replicaUsage.getSnapshotBytes()));
         window = plan.getReceiveWindow()
                 .narrowTo(disk.getReceiveWindow(segmentBytes, diskReservations.getUnmeasuredBytes()));
+    }
+
+    /**
+     * As {@link #reserveState}, but adds nothing, without a refusal, if the stored states that the node is still loading may
+     * need the room. A backup must not do that, because its restart would delay the writes of groups that serve without it.
+     */
+    public synchronized Reservation reserveStateAsPrimary(ReplicaAccount account, Demand demand) {
+        if (restartBytes == 0) {
+            return reserveState(account, demand);
+        }
+        long freeBytes =
+                demand.mayUseReserve() ? plan.getFreeReserveBytes() : plan.getLimitBytes() - plan.getUsedBytes();
+        long maxBytes = demand.currentBytes()
+                + Math.max(
+                        0,
+                        Math.max(
+                                freeBytes - (restartBytes - replicaUsage.loadingBytes()),
+                                plan.getLoadingMarginBytes() - grantedDuringRestartBytes));
+        if (demand.minBytes() > maxBytes) {
+            return new Reservation(Math.max(1, demand.currentBytes()), "");
+        }
+        Reservation reservation = reserveState(
+                account,
+                new Demand(
+                        demand.currentBytes(),
+                        demand.minBytes(),
+                        Math.min(maxBytes, demand.preferredBytes()),
+                        demand.mayUseReserve()));
+        grantedDuringRestartBytes += Math.max(0, reservation.bytes() - demand.currentBytes());
+        return reservation;
     }
 
     /** Adds to the state of {@code account} as much of {@code demand} as the node has room for. */
@@ -196,14 +248,26 @@ public final class MemoryLedger {
         return new Reservation(demand.currentBytes() + addedBytes, shortage);
     }
 
-    /** Returns how much state and history a replica may load. Negative if the node holds more than it would load. */
+    /** Returns how much state and history a load may add beside all else in the heap. Negative if it must be abandoned. */
     public synchronized long getLoadableBytes() {
-        return plan.getLoadLimitBytes() - replicaUsage.getSnapshotBytes();
+        return plan.getMaxTotalBytes() - plan.usage().getTotalBytes();
     }
 
-    /** Returns true if a backup that has grown without a reservation must unload its state. */
-    public synchronized boolean exceedsUnloadLimit() {
-        return replicaUsage.getSnapshotBytes() > plan.getUnloadLimitBytes();
+    /** Returns the size of the largest further state, without its history, that the node would load. */
+    public synchronized long getLoadableStateBytes() {
+        return plan.getLoadLimitBytes() - replicaUsage.getResidentBytes();
+    }
+
+    /** Returns true if the node cannot keep its loaded states and a further one of {@code addedBytes}. */
+    public synchronized boolean exceedsUnloadLimit(long addedBytes) {
+        return replicaUsage.getResidentBytes() + addedBytes > plan.getUnloadLimitBytes();
+    }
+
+    /** Returns true if a restart could not load the states with their histories and logs, or the histories exceed any state. */
+    public synchronized boolean exceedsRestartLimit() {
+        return replicaUsage.historyBytes() > plan.getUnloadLimitBytes()
+                || replicaUsage.getTotalBytes() - replicaUsage.transientBytes() - replicaUsage.loadingBytes()
+                        > plan.getMaxTotalBytes();
     }
 
     public HeapReservation createReservation(ReplicaAccount account) {
@@ -214,19 +278,19 @@ public final class MemoryLedger {
         long addedBytes = Math.max(0, totalBytes - reservation.bytes);
         if (reservation.isReleased
                 || reservation.account.isClosed
-                || (totalBytes > GRANULARITY_BYTES && addedBytes > Math.max(0, getLoadableBytes()))) {
+                || (totalBytes > GRANULARITY_BYTES && addedBytes > getLoadableBytes())) {
             return false;
         }
         reservation.bytes += addedBytes;
         reservation.account.reservedBytes += addedBytes;
-        addStateBytes(addedBytes);
+        addLoadingBytes(addedBytes);
         return true;
     }
 
     synchronized void releaseReservation(HeapReservation reservation) {
         if (!reservation.isReleased && !reservation.account.isClosed) {
             reservation.account.reservedBytes -= reservation.bytes;
-            addStateBytes(-reservation.bytes);
+            addLoadingBytes(-reservation.bytes);
         }
         reservation.isReleased = true;
     }

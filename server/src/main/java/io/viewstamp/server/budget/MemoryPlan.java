@@ -59,7 +59,9 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
 
     /** Returns the total at which writes wait, because they outpace the checkpoints, the compactions or the disk. */
     long getThrottleBytes() {
-        return Math.max(heapBytes - getSlackBytes(), usage.stateBytes() + getPercent(MAX_SPARE_PERCENT));
+        long stateBytes =
+                Math.min(usage.stateBytes() - usage.keptBytes(), getPercent(RESERVE_LIMIT_PERCENT + MARGIN_PERCENT));
+        return Math.max(heapBytes - getSlackBytes(), stateBytes + getPercent(MAX_SPARE_PERCENT));
     }
 
     long getSpareBytes() {
@@ -85,12 +87,25 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         return getFreeReserveBytes() + (isResumed ? getPercent(MARGIN_PERCENT) / 2 : -getPercent(MARGIN_PERCENT));
     }
 
-    /** Returns the limit on the states and histories of all replicas at which a further one is not loaded. */
+    /** Returns by how much the states may grow while the size of a stored one is unknown, even if the node is full. */
+    long getLoadingMarginBytes() {
+        return getPercent(MARGIN_PERCENT) / 2;
+    }
+
+    /**
+     * Returns the total beyond which a load is abandoned. The receive window closes before it, and a running node counts
+     * all that its restart needs, so a node can load what it has admitted.
+     */
+    long getMaxTotalBytes() {
+        return getPercent(RESERVE_LIMIT_PERCENT + MARGIN_PERCENT + MAX_SPARE_PERCENT + 2 * WINDOW_STEP_PERCENT);
+    }
+
+    /** Returns the limit on the states of all replicas at which an unloaded or downloaded one is not loaded. */
     long getLoadLimitBytes() {
         return Math.max(getPercent(RESERVE_LIMIT_PERCENT + MARGIN_PERCENT), heapBytes - getSlackBytes());
     }
 
-    /** Returns the higher limit at which a backup that grows unloads its state. */
+    /** Returns the higher limit at which a state that has grown without a reservation is unloaded. */
     long getUnloadLimitBytes() {
         return getLoadLimitBytes() + getPercent(MARGIN_PERCENT);
     }
@@ -115,7 +130,8 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
 
     /** Returns what the pool of unused chunks may keep. */
     long getPoolLimitBytes() {
-        return Math.max(0, getReclaimableLimitBytes() + usage.stateBytes() - usage.getTotalBytes()) / 2;
+        return Math.max(0, getReclaimableLimitBytes() + usage.stateBytes() - usage.keptBytes() - usage.getTotalBytes())
+                / 2;
     }
 
     /** History alone only restricts the window, because the compaction that frees it is an entry too. */

@@ -8,6 +8,9 @@ public final class ReplicaAccount {
     /** The sum of the open {@link HeapReservation}s. */
     long reservedBytes;
 
+    /** An upper estimate of the stored state that a restart is loading, or 0. */
+    long restartBytes;
+
     boolean lacksDiskSpace;
     boolean isClosed;
 

@@ -8,9 +8,26 @@ package io.viewstamp.server.budget;
  * @param overlapBytes the part of the history that fits into the unused allocation, as deleted keys do
  * @param logBytes freed by a checkpoint
  * @param transientBytes freed by work in progress: queued entries, and what only an open snapshot retains
+ * @param loadingBytes the part of {@code stateBytes} whose load has not ended, and that the rest of its log may free
+ * @param keptBytes the part of {@code stateBytes} that is only reserved, for a state that is unloaded
  */
-public record ReplicaUsage(long stateBytes, long historyBytes, long overlapBytes, long logBytes, long transientBytes) {
+public record ReplicaUsage(
+        long stateBytes,
+        long historyBytes,
+        long overlapBytes,
+        long logBytes,
+        long transientBytes,
+        long loadingBytes,
+        long keptBytes) {
     public static final ReplicaUsage NONE = ofState(0);
+
+    public ReplicaUsage(long stateBytes, long historyBytes, long overlapBytes, long logBytes, long transientBytes) {
+        this(stateBytes, historyBytes, overlapBytes, logBytes, transientBytes, 0, 0);
+    }
+
+    static ReplicaUsage ofLoadingState(long stateBytes) {
+        return new ReplicaUsage(stateBytes, 0, 0, 0, 0, stateBytes, 0);
+    }
 
     public static ReplicaUsage ofState(long stateBytes) {
         return new ReplicaUsage(stateBytes, 0, 0, 0, 0);
@@ -23,7 +40,9 @@ public record ReplicaUsage(long stateBytes, long historyBytes, long overlapBytes
                 historyBytes + factor * other.historyBytes,
                 overlapBytes + factor * other.overlapBytes,
                 logBytes + factor * other.logBytes,
-                transientBytes + factor * other.transientBytes);
+                transientBytes + factor * other.transientBytes,
+                loadingBytes + factor * other.loadingBytes,
+                keptBytes + factor * other.keptBytes);
     }
 
     /** Returns the heap that loading a checkpoint takes. */
@@ -31,7 +50,13 @@ public record ReplicaUsage(long stateBytes, long historyBytes, long overlapBytes
         return stateBytes + historyBytes - overlapBytes;
     }
 
+    /** Returns the states that are loaded or have their room reserved. */
+    public long getResidentBytes() {
+        return stateBytes - loadingBytes;
+    }
+
+    /** Returns the heap in use, which excludes {@code keptBytes}. */
     long getTotalBytes() {
-        return getSnapshotBytes() + logBytes + transientBytes;
+        return getSnapshotBytes() - keptBytes + logBytes + transientBytes;
     }
 }

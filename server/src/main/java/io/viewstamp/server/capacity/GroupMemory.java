@@ -24,6 +24,7 @@ public final class GroupMemory {
     private final ReplicaAccount account;
     private ReplicaUsage usage = ReplicaUsage.NONE;
     private long reportedLogBytes;
+    private long reportedTransientBytes;
     private long streamBytes;
     private long reportedStreamBytes;
 
@@ -36,10 +37,11 @@ public final class GroupMemory {
     /** The footprint for which the node last had room. */
     private long followedBytes;
 
-    /** The room that a replica without a state keeps for it. */
+    /** The room that a replica without a state keeps for it, so that other groups do not grow into it. */
     private long keptBytes;
 
     private boolean isGroupUnavailable;
+    private boolean isRestarting;
 
     // The largest footprint since the stored checkpoint, and since the latest snapshot for one.
     private long peakBytes;
@@ -67,6 +69,11 @@ public final class GroupMemory {
     /** Returns the heap that loading the stored checkpoint and log would take at its peak, as far as that is known. */
     public long getPeakBytes() {
         return Math.max(peakBytes, keptBytes);
+    }
+
+    /** Returns the state or its allocation, without the streams. */
+    public long getHeldStateBytes() {
+        return usage.stateBytes() - reportedStreamBytes;
     }
 
     /** Returns the memory that only a replay of the log since the checkpoint would need. */
@@ -107,6 +114,28 @@ public final class GroupMemory {
         return ledger.getReceiveWindow();
     }
 
+    /** Reports the writes that a primary has admitted, so that they narrow the window of the node's other groups too. */
+    public void reportAdmittedWrites(GroupService service) {
+        if (host.getLogBytes() - reportedLogBytes + service.getTransientBytes() - reportedTransientBytes
+                >= MemoryLedger.GRANULARITY_BYTES) {
+            updateAccount();
+        }
+    }
+
+    /** The replica loads its stored state, which takes at most about {@code maxBytes}. */
+    public void onRestarted(long maxBytes) {
+        isRestarting = true;
+        ledger.setRestartBytes(account, maxBytes);
+    }
+
+    /** The load of the stored state has ended, with any result. */
+    public void endRestart() {
+        if (isRestarting) {
+            isRestarting = false;
+            ledger.setRestartBytes(account, 0);
+        }
+    }
+
     public void updateAccount() {
         GroupService service = host.findService();
         long stateBytes = service == null ? keptBytes : service.getStateBytes();
@@ -126,6 +155,7 @@ public final class GroupMemory {
         obsoleteBytes = service == null ? 0 : peakBytes - footprintBytes;
         measuredServiceBytes = sumServiceBytes();
         reportedLogBytes = host.getLogBytes();
+        reportedTransientBytes = service == null ? 0 : service.getTransientBytes();
         reportedStreamBytes = streamBytes;
         long heldBytes = Math.max(stateBytes, Math.max(allocatedBytes, reservedBytes));
         ReplicaUsage measured = new ReplicaUsage(
@@ -133,8 +163,9 @@ public final class GroupMemory {
                 historyBytes,
                 Math.min(historyBytes, heldBytes - stateBytes),
                 reportedLogBytes + obsoleteBytes,
-                Math.max(0, (service == null ? 0 : service.getTransientBytes()) - obsoleteBytes)
-                        + host.getPendingLogBytes());
+                Math.max(0, reportedTransientBytes - obsoleteBytes) + host.getPendingLogBytes(),
+                service == null || host.hasLoadedState() ? 0 : heldBytes,
+                service == null ? keptBytes : 0);
         if (!measured.equals(usage)) {
             usage = measured;
             ledger.setUsage(account, measured);
@@ -152,12 +183,14 @@ public final class GroupMemory {
         return service == null ? 0 : service.getStateBytes() + service.getHistoryBytes() + service.getAllocatedBytes();
     }
 
-    /** Answers the demand of a primary, which may be this replica. */
-    Reservation reserveState(Demand demand) {
+    /** Answers the demand of a primary, which is this replica for {@code isOwnDemand}. */
+    Reservation reserveState(Demand demand, boolean isOwnDemand) {
         updateAccount();
-        long heldBytes = usage.stateBytes() - streamBytes;
-        Reservation reservation = ledger.reserveState(
-                account, new Demand(heldBytes, demand.minBytes(), demand.preferredBytes(), demand.mayUseReserve()));
+        long heldBytes = getHeldStateBytes();
+        Demand localDemand = new Demand(heldBytes, demand.minBytes(), demand.preferredBytes(), demand.mayUseReserve());
+        Reservation reservation = isOwnDemand
+                ? ledger.reserveStateAsPrimary(account, localDemand)
+                : ledger.reserveState(account, localDemand);
         if (reservation.bytes() > 0) {
             reservedBytes = reservation.bytes();
             reservationNanos = host.getNanoTime();
@@ -174,8 +207,8 @@ public final class GroupMemory {
     }
 
     /**
-     * Returns false if {@code service} has grown beyond the node's memory, so that it must be unloaded. Called after each
-     * entry outside a serving primary. An allocation precedes the growth that it permits, so that never takes place.
+     * Returns false if {@code service} has grown beyond the node's memory. Called after each entry. An allocation precedes
+     * the growth that it permits, so that never takes place. A load may pass through states that the node could not keep.
      */
     public boolean tryFollowGrowth(GroupService service, boolean isLoading) {
         long footprintBytes =
@@ -191,12 +224,22 @@ public final class GroupMemory {
             // it.
             return ledger.getLoadableBytes() + service.getHistoryBytes() >= 0;
         }
-        return isLoading ? ledger.getLoadableBytes() >= 0 : !ledger.exceedsUnloadLimit();
+        return !ledger.exceedsRestartLimit() && (isLoading ? ledger.getLoadableBytes() >= 0 : canKeepState());
+    }
+
+    /** Returns false if the state, as of the last {@link #updateAccount}, is too large for this node at any size of its log. */
+    public boolean canKeepState() {
+        return !ledger.exceedsUnloadLimit(usage.loadingBytes());
+    }
+
+    /** Returns the size of the largest state, without its history, that this replica would load in place of what it holds. */
+    public long getLoadableStateBytes() {
+        return ledger.getLoadableStateBytes() + usage.getResidentBytes();
     }
 
     /** Returns how much state and history this replica could load in place of what it holds. */
     public long getLoadableBytes() {
-        return ledger.getLoadableBytes() + usage.getSnapshotBytes();
+        return ledger.getLoadableBytes() + usage.getSnapshotBytes() - usage.keptBytes();
     }
 
     /** Returns true if a second copy of a state of {@code bytes} fits, for as long as it takes to replace the first. */

@@ -52,10 +52,10 @@ public final class GroupReservations implements MemoryReserver {
         requestId++;
         requestNanos = host.getNanoTime();
         awaitedMembers.clear();
-        answer = memory.reserveState(demand);
+        answer = memory.reserveState(demand, true);
         answer = new Reservation(Math.min(answer.bytes(), demand.preferredBytes()), answer.shortage());
         for (String member : host.getMembers()) {
-            if (answer.bytes() > 0 && !member.equals(host.getNodeName()) && host.isReachable(member)) {
+            if (answer.bytes() >= demand.minBytes() && !member.equals(host.getNodeName()) && host.isReachable(member)) {
                 askMember(member, demand);
             }
         }
@@ -119,7 +119,8 @@ public final class GroupReservations implements MemoryReserver {
         Reservation reservation = !host.hasLoadedState()
                 ? new Reservation(request.getPreferredBytes(), "")
                 : memory.reserveState(
-                        new Demand(0, request.getMinBytes(), request.getPreferredBytes(), request.getMayUseReserve()));
+                        new Demand(0, request.getMinBytes(), request.getPreferredBytes(), request.getMayUseReserve()),
+                        false);
         host.sendServingMessage(
                 primary,
                 ServingMessage.newBuilder()

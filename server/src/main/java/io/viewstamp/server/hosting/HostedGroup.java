@@ -42,6 +42,7 @@ import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
 import java.util.Comparator;
@@ -188,14 +189,24 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     /** Starts the first replica of this group on a node that has lost its state. */
     void startRecovering(Configuration configuration) {
-        state.deferLoading(0, false, 0);
+        state.deferLoading(0, false, SnapshotSize.ZERO);
         launchReplica(host -> ViewstampedReplica.startRecovering(host, configuration));
     }
 
     void restart(StoredReplica stored) {
         log.setStoredState(stored);
-        state.deferLoading(stored.checkpointOpNumber(), false, checkpoints.getCheckpointBytes());
+        state.deferLoading(stored.checkpointOpNumber(), false, SnapshotSize.ZERO);
+        SnapshotSize minSize = new SnapshotSize(0, checkpoints.getCheckpointBytes());
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
+        if (state.isLoading()) {
+            memory.onRestarted(estimateMaxStoredBytes());
+            // The account includes the stored log only from here on.
+            state.reserveHeap(minSize);
+        }
+    }
+
+    private long estimateMaxStoredBytes() {
+        return MAX_HEAP_TO_FILE_RATIO * (checkpoints.getMeasuredBytes() + getLogBytes());
     }
 
     private void launchReplica(Function<ReplicaHost, Replica> factory) {
@@ -232,9 +243,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
             delete();
             return null;
         }
-        long sizeBytes = Math.max(
-                hosted.copyBytes(),
-                state.isLoading() ? MAX_HEAP_TO_FILE_RATIO * (checkpoints.getMeasuredBytes() + getLogBytes()) : 0);
+        long sizeBytes = Math.max(hosted.copyBytes(), state.isLoading() ? estimateMaxStoredBytes() : 0);
         stopPermanently();
         return SetAsideGroup.create(
                 context,
@@ -595,6 +604,9 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         requests.resume();
         flushDeferred = false;
         callReplica(Replica::flush);
+        if (isServing()) {
+            memory.reportAdmittedWrites(state.getService());
+        }
         reportOutput();
         if (statusChanged) {
             requestFlush();

@@ -37,7 +37,7 @@ final class StateResidency {
     /** Each failed load takes all free memory for a moment. */
     private final Backoff loadBackoff = new Backoff(NOTICE_INTERVAL_NANOS, TimeUnit.MINUTES.toNanos(1));
 
-    /** On a primary: the time of the last notice of each unloaded backup. */
+    /** The time of the last notice of each other member that is unloaded. */
     private final Map<String, Long> noticeNanosByMember = new TreeMap<>();
 
     private long nextNoticeNanos;
@@ -94,36 +94,36 @@ final class StateResidency {
                 && ledger.getReceiveWindow() != ReceiveWindow.OPEN
                 && memory.getUsage().historyBytes()
                         > 2 * ledger.getHistoryLimits().pinnedBytes()) {
-            state.unloadState(memory.getPeakBytes(), state.getService().getStateBytes());
+            state.unloadState();
         }
     }
 
     private void tickUnloaded(Replica replica, ReplicaReport report, long nowNanos) {
-        long loadableBytes = group.isQuorumReachable()
+        if (group.isPrimary()) {
+            group.transferPrimary(member -> !noticeNanosByMember.containsKey(member));
+        }
+        long freeBytes = group.isQuorumReachable()
                 ? memory.getLoadableBytes()
                 : Math.min(memory.getLoadableBytes(), ledger.getSpareBytes());
-        if (state.getRequiredBytes() <= loadableBytes && nowNanos - nextLoadNanos >= 0) {
+        if (state.canRetryLoading(freeBytes) && nowNanos - nextLoadNanos >= 0) {
             nextLoadNanos = nowNanos + loadBackoff.getNextDelayNanos(nowNanos);
-            state.deferLoading(replica.getCheckpointOpNumber(), false, state.getRequiredBytes());
-            state.startLoader();
-        } else if (report.primary().equals(group.getNodeName())) {
-            group.transferPrimary(member -> !noticeNanosByMember.containsKey(member));
+            state.retryLoading();
         } else {
-            sendNotice(report.primary());
+            group.listReachablePeers().forEach(member -> sendNotice(member, member.equals(report.primary())));
             replica.requestCheckpoint();
         }
         checkpoints.rewriteIfRequested(replica);
     }
 
-    private void sendNotice(String primary) {
-        if (group.getNodeLevel(primary) >= FeatureLevel.MEMORY_ALLOCATIONS) {
-            group.sendServingMessage(
-                    primary,
-                    ServingMessage.newBuilder()
-                            .setUnloadedNotice(UnloadedNotice.newBuilder()
-                                    .setLoadableBytes(memory.getLoadableBytes())
-                                    .setIsLogFull(group.getLogBytes()
-                                            >= ledger.getLogLimits().checkpointBytes())));
+    /** Any member may become the primary, and must then know to whom it can transfer that role. */
+    private void sendNotice(String member, boolean isPrimary) {
+        UnloadedNotice.Builder notice = UnloadedNotice.newBuilder();
+        if (isPrimary) {
+            notice.setLoadableBytes(memory.getLoadableStateBytes())
+                    .setIsLogFull(group.getLogBytes() >= ledger.getLogLimits().checkpointBytes());
+        }
+        if (group.getNodeLevel(member) >= FeatureLevel.MEMORY_ALLOCATIONS) {
+            group.sendServingMessage(member, ServingMessage.newBuilder().setUnloadedNotice(notice));
         }
     }
 
@@ -137,6 +137,6 @@ final class StateResidency {
 
     /** Returns, on a primary, the backups that vote without the state. */
     List<String> listUnloadedBackups() {
-        return List.copyOf(noticeNanosByMember.keySet());
+        return group.isPrimary() ? List.copyOf(noticeNanosByMember.keySet()) : List.of();
     }
 }

@@ -12,6 +12,7 @@ import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.statemachine.serving.NamespaceService;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import io.viewstamp.storage.CheckpointReader;
 import io.viewstamp.storage.CheckpointReceiver;
 import io.viewstamp.storage.GroupStorage;
@@ -357,14 +358,15 @@ public final class GroupCheckpoints implements Checkpoints {
         boolean isDeferred = lacksMemory || (runner.hasLostState() && !immediateLoadingRequired);
         isSnapshotBlocked = lacksMemory;
         HeapReservation reservation = memory.createReservation();
+        long maxStateBytes = memory.getLoadableStateBytes();
         AtomicBoolean exceedsMemory = new AtomicBoolean();
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
             if (isDeferred) {
-                long heapBytes = NamespaceService.measureSnapshot(content);
-                return () -> state.deferLoading(opNumber, true, heapBytes);
+                SnapshotSize size = NamespaceService.measureSnapshot(content);
+                return () -> state.deferLoading(opNumber, true, size);
             }
-            GroupService service = state.getServiceFactory().loadService(content, heapBytes -> {
-                exceedsMemory.set(!reservation.tryGrow(heapBytes));
+            GroupService service = state.getServiceFactory().loadService(content, size -> {
+                exceedsMemory.set(size.stateBytes() > maxStateBytes || !reservation.tryGrow(size.totalBytes()));
                 return !exceedsMemory.get();
             });
             return () -> state.installService(service);

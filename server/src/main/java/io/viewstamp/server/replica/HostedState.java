@@ -5,6 +5,7 @@ import io.viewstamp.server.budget.HeapReservation;
 import io.viewstamp.server.capacity.GroupMemory;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import io.viewstamp.storage.GroupStorage;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -29,8 +30,8 @@ public final class HostedState {
 
     private boolean replicaServing;
 
-    /** The least heap that an unloaded state needs; 0 for any other. */
-    private long requiredBytes;
+    /** Lower bounds of the heap that an unloaded state needs; null for any other. */
+    private @Nullable SnapshotSize requiredSize;
 
     private final StateLoader.Owner loaderOwner = new LoaderOwner();
 
@@ -67,6 +68,7 @@ public final class HostedState {
 
     void setService(GroupService loaded) {
         replaceState(loaded, null);
+        memory.updateAccount();
         loaded.onNotesMissed();
     }
 
@@ -83,59 +85,86 @@ public final class HostedState {
     /**
      * Replaces the state with that of a stored checkpoint, or the initial one for 0, which is loaded later.
      *
-     * @param minHeapBytes a lower bound of the heap of that state
+     * @param minSize lower bounds of the heap of that state
      */
-    public void deferLoading(long checkpointOpNumber, boolean downloaded, long minHeapBytes) {
-        HeapReservation reservation = memory.createReservation();
-        replaceWithLoader(createLoader(checkpointOpNumber, downloaded, reservation), 0);
-        if (!reservation.tryGrow(minHeapBytes)) {
-            markUnloaded(minHeapBytes);
+    public void deferLoading(long checkpointOpNumber, boolean downloaded, SnapshotSize minSize) {
+        replaceWithLoader(createLoader(checkpointOpNumber, downloaded, memory.createReservation()));
+        reserveHeap(minSize);
+    }
+
+    /** Reserves {@code minSize} for a deferred load, or marks the state as unloaded. */
+    public void reserveHeap(SnapshotSize minSize) {
+        if (!fitsStateLimit(minSize.stateBytes())
+                || !Objects.requireNonNull(loader).tryReserve(minSize.totalBytes())) {
+            markUnloaded(minSize, minSize.stateBytes());
         }
     }
 
-    private void replaceWithLoader(StateLoader newLoader, long keptBytes) {
+    private boolean fitsStateLimit(long stateBytes) {
+        return stateBytes == 0 || stateBytes <= memory.getLoadableStateBytes();
+    }
+
+    /** Returns true if the state is unloaded, and its known size is within {@code freeBytes} and the limit of all states. */
+    public boolean canRetryLoading(long freeBytes) {
+        return requiredSize != null
+                && requiredSize.totalBytes() <= freeBytes
+                && fitsStateLimit(requiredSize.stateBytes());
+    }
+
+    public void retryLoading() {
+        deferLoading(runner.getReplica().getCheckpointOpNumber(), false, Objects.requireNonNull(requiredSize));
+        startLoader();
+    }
+
+    private void replaceWithLoader(StateLoader newLoader) {
         replaceState(null, newLoader);
-        memory.onStateReplaced(keptBytes);
+        memory.onStateReplaced(0);
         memory.updateAccount();
     }
 
-    /**
-     * Drops the state. The replica keeps its checkpoint and its log, with which it votes and acknowledges.
-     *
-     * @param minHeapBytes what a later load needs
-     * @param keptBytes the part of that which stays reserved
-     */
-    public void unloadState(long minHeapBytes, long keptBytes) {
-        replaceWithLoader(
-                createLoader(runner.getReplica().getCheckpointOpNumber(), false, memory.createReservation()),
-                keptBytes);
-        markUnloaded(minHeapBytes);
+    /** Drops the state. The replica keeps its checkpoint and its log, with which it votes and acknowledges. */
+    public void unloadState() {
+        long stateBytes = memory.getHeldStateBytes();
+        // The rest of the log may shrink a state whose load has not ended.
+        unloadState(new SnapshotSize(isLoading() ? 0 : stateBytes, memory.getPeakBytes()), stateBytes);
     }
 
-    private void markUnloaded(long minHeapBytes) {
+    private void unloadState(SnapshotSize minSize, long stateBytes) {
+        replaceWithLoader(createLoader(runner.getReplica().getCheckpointOpNumber(), false, memory.createReservation()));
+        markUnloaded(minSize, stateBytes);
+    }
+
+    /** If only histories and logs are in the way, which the node frees by itself, {@code stateBytes} stay reserved. */
+    private void markUnloaded(SnapshotSize minSize, long stateBytes) {
         LOG.warn(
-                "The state of group {} needs at least {} bytes of heap, of which {} are free; this member votes without it",
+                "The state of group {} needs at least {} bytes of heap, of which {} are free, and {} with its history, of which {}"
+                        + " are free; this member votes without it",
                 runner.getGroupId(),
-                minHeapBytes,
+                stateBytes,
+                Math.max(0, memory.getLoadableStateBytes()),
+                minSize.totalBytes(),
                 Math.max(0, memory.getLoadableBytes()));
-        requiredBytes = Math.max(1, minHeapBytes);
+        memory.endRestart();
+        memory.onStateReplaced(fitsStateLimit(stateBytes) ? stateBytes : 0);
+        memory.updateAccount();
+        requiredSize = minSize;
         runner.onLoaderChanged();
         runner.onStateChanged();
     }
 
     public boolean isUnloaded() {
-        return requiredBytes > 0;
+        return requiredSize != null;
     }
 
     /** Returns the least heap that the unloaded state needs, or 0. */
     public long getRequiredBytes() {
-        return requiredBytes;
+        return requiredSize == null ? 0 : requiredSize.totalBytes();
     }
 
-    /** Unloads the state of a replica that does not serve, if its last entries have outgrown the node. */
+    /** Accounts for the last entries, and unloads the state if they have outgrown the node and the replica does not serve. */
     public void followGrowth() {
-        if (service != null && !replicaServing) {
-            var _ = loaderOwner.tryFollowGrowth(service);
+        if (service != null && !memory.tryFollowGrowth(service, false) && !replicaServing) {
+            unloadState();
         }
     }
 
@@ -150,10 +179,11 @@ public final class HostedState {
                     "the state of group " + runner.getGroupId() + " is replaced while it is serving");
         }
         memory.setStreamUsage(0, 0);
+        memory.endRestart();
         if (loader != null) {
             loader.abandon();
         }
-        requiredBytes = 0;
+        requiredSize = null;
         if (runner.isRunning()) {
             runner.getReplica().discardReads();
             stopReads();
@@ -227,20 +257,26 @@ public final class HostedState {
 
         @Override
         public boolean tryFollowGrowth(GroupService grown) {
-            boolean fits = memory.tryFollowGrowth(grown, isLoading());
+            boolean fits = memory.tryFollowGrowth(grown, true);
             if (!fits) {
-                onMemoryExceeded(memory.getPeakBytes());
+                unloadState();
             }
             return fits;
         }
 
         @Override
-        public void onMemoryExceeded(long minHeapBytes) {
-            unloadState(minHeapBytes, 0);
+        public void onMemoryExceeded(SnapshotSize minSize) {
+            unloadState(new SnapshotSize(0, minSize.totalBytes()), minSize.stateBytes());
         }
 
         @Override
         public void onLoaded(GroupService loaded) {
+            memory.updateAccount();
+            if (!memory.canKeepState()) {
+                long stateBytes = memory.getHeldStateBytes();
+                unloadState(new SnapshotSize(stateBytes, memory.getPeakBytes()), stateBytes);
+                return;
+            }
             setService(loaded);
             runner.onStateChanged();
             if (replicaServing) {

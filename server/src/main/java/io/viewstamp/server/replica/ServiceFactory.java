@@ -4,9 +4,10 @@ import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.serving.NamespaceService;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Creates the services of one group. Any thread may call it. */
 public record ServiceFactory(ServiceContext context, NamespaceOptions options) {
@@ -15,7 +16,7 @@ public record ServiceFactory(ServiceContext context, NamespaceOptions options) {
     }
 
     /** See {@link NamespaceService#restore} for {@code hasCapacity}. */
-    GroupService loadService(InputStream content, LongPredicate hasCapacity) throws IOException {
+    GroupService loadService(InputStream content, Predicate<SnapshotSize> hasCapacity) throws IOException {
         return NamespaceService.restore(context, content, options, hasCapacity);
     }
 }

@@ -4,12 +4,14 @@ import io.viewstamp.replication.Replica;
 import io.viewstamp.server.budget.HeapReservation;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +38,8 @@ final class StateLoader {
         /** Returns false if {@code service} has outgrown the node, and the loader has been replaced. */
         boolean tryFollowGrowth(GroupService service);
 
-        /** The checkpoint takes at least {@code requiredBytes} of heap, which do not fit. */
-        void onMemoryExceeded(long requiredBytes);
+        /** The checkpoint takes at least {@code minSize}, which does not fit. */
+        void onMemoryExceeded(SnapshotSize minSize);
 
         /** {@code service} has executed every committed command. */
         void onLoaded(GroupService service);
@@ -51,6 +53,7 @@ final class StateLoader {
     private final long createdNanos;
     private final boolean downloaded;
     private long executedOpNumber;
+    private long minBytes;
     private boolean started;
     private byte @Nullable [] suspendedCommand;
 
@@ -80,6 +83,12 @@ final class StateLoader {
         this.downloaded = downloaded;
         this.createdNanos = loop.getNanoTime();
         this.executedOpNumber = checkpointOpNumber;
+    }
+
+    /** Returns false if the node has no room for a checkpoint that takes at least {@code bytes}. */
+    boolean tryReserve(long bytes) {
+        minBytes = bytes;
+        return reservation.tryGrow(bytes);
     }
 
     boolean isStarted() {
@@ -129,19 +138,21 @@ final class StateLoader {
      * unless the checkpoint is {@link #downloaded}, in which case its source still has it.
      */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
-        long[] refusedBytes = {0};
+        AtomicReference<@Nullable SnapshotSize> refusedSize = new AtomicReference<>();
         try {
-            GroupService service = services.loadService(content, heapBytes -> {
-                refusedBytes[0] = reservation.tryGrow(heapBytes) ? 0 : heapBytes;
-                return refusedBytes[0] == 0;
+            GroupService service = services.loadService(content, size -> {
+                refusedSize.set(reservation.tryGrow(size.totalBytes()) ? null : size);
+                return refusedSize.get() == null;
             });
             return () -> startExecution(service);
         } catch (UncheckedIOException e) {
             // A read error, which fails the storage.
             throw e;
         } catch (IOException | RuntimeException e) {
-            if (refusedBytes[0] > 0) {
-                return () -> runner.callReplica(_ -> owner.onMemoryExceeded(refusedBytes[0]));
+            SnapshotSize minSize = refusedSize.get();
+            if (minSize != null) {
+                return () -> runner.callReplica(_ -> owner.onMemoryExceeded(
+                        new SnapshotSize(minSize.stateBytes(), Math.max(minBytes, minSize.totalBytes()))));
             }
             if (downloaded) {
                 throw e;

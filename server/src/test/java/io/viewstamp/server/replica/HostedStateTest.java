@@ -11,6 +11,7 @@ import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.TestLoops;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ class HostedStateTest {
                 new HostedState(createStub(ReplicaRunner.class, _ -> false), loop, null, null, memory, null);
         List<String> serviceCalls = new ArrayList<>();
 
-        state.deferLoading(0, false, 0);
+        state.deferLoading(0, false, SnapshotSize.ZERO);
         state.recordNote(new byte[0]);
         assertThat(state.summarizeNotes()).isEmpty();
         state.setService(createStub(GroupService.class, serviceCalls::add));

@@ -71,6 +71,7 @@ public final class WriteAdmission {
 
     // Of the last admitted write.
     private long admittedBytes;
+    private long admittedCopyBytes;
     private long admittedRecordCount;
     private boolean storesLargeValue;
 
@@ -97,9 +98,16 @@ public final class WriteAdmission {
         return listThrottle.hasDelayedLastPut();
     }
 
+    public long getUnappliedCopyBytes() {
+        return backlog.getCopiedBytes();
+    }
+
     /** Returns false if a write of {@code priority} with the admitted size must wait. */
     private boolean hasCapacity(WritePriority priority) {
         return backlog.hasCapacity(admittedBytes, admittedRecordCount)
+                // A backup's receive window reflects a copy only after its execution.
+                && (admittedCopyBytes == 0
+                        || backlog.getCopiedBytes() < context.getHistoryLimits().pinnedBytes())
                 && (priority != WritePriority.BULK || listThrottle.admitsPut(backlog.getBytes()))
                 && context.admitsWrite(priority, admittedBytes);
     }
@@ -115,6 +123,7 @@ public final class WriteAdmission {
         int growthBytes =
                 WriteCost.estimatePut(write.key().length, write.value().size(), isEphemeral);
         admittedBytes = (long) growthBytes + RESULT_BYTES;
+        admittedCopyBytes = 0;
         admittedRecordCount = 1;
         storesLargeValue = growthBytes > MAX_SMALL_VALUE_BYTES;
         if (!hasCapacity(isEphemeral ? WritePriority.COORDINATION : WritePriority.BULK)) {
@@ -147,6 +156,7 @@ public final class WriteAdmission {
         Shortfall shortfall = shortfalls.get(id);
         // An unapplied write may store the value that a put with keep_value copies.
         long unappliedCopyBytes = Math.min(backlog.getBytes(), (long) cost.getCopyCount() * Limits.MAX_VALUE_BYTES);
+        long unappliedLargeCopyBytes = largePutOpNumber == 0 ? 0 : unappliedCopyBytes;
         long resultBytes = estimateUnenforcedResultBytes(command);
         storesLargeValue = cost.getGrowthBytes() + cost.getCopiedBytes() > MAX_SMALL_VALUE_BYTES;
         long growthBytes = Math.max(
@@ -154,6 +164,7 @@ public final class WriteAdmission {
         admittedBytes = Math.max(growthBytes + unappliedCopyBytes, write.getSerializedSize())
                 + RESULT_BYTES
                 + (long) HeapSizes.PARSED_OPERATION_BYTES * countOperations(command.getTxn());
+        admittedCopyBytes = cost.getCopiedBytes() + unappliedLargeCopyBytes;
         admittedRecordCount = cost.getRecordCount();
         WritePriority priority = isExempt ? WritePriority.RELEASE : handler.getPriority(command, estimator);
         if (!hasCapacity(priority)) {
@@ -215,11 +226,12 @@ public final class WriteAdmission {
         }
         entry.setWrite(entry.getWrite().toBuilder().setCommand(FAILING_COMMAND)).setRefusal(refusal);
         admittedBytes = RESULT_BYTES;
+        admittedCopyBytes = 0;
     }
 
     /** The last admitted write has got {@code opNumber}. */
     public void onAppended(long opNumber) {
-        backlog.addWrite(opNumber, admittedBytes, admittedRecordCount);
+        backlog.addWrite(opNumber, admittedBytes, admittedCopyBytes, admittedRecordCount);
         largePutOpNumber = storesLargeValue ? opNumber : largePutOpNumber;
     }
 

@@ -16,11 +16,12 @@ public final class WriteBacklog {
     /** A write that processes at most this many records does not wait for {@link #MAX_RECORD_COUNT}. */
     private static final long MAX_SHORT_WRITE_RECORD_COUNT = 256;
 
-    private record UnappliedWrite(long opNumber, long bytes, long recordCount) {}
+    private record UnappliedWrite(long opNumber, long bytes, long copiedBytes, long recordCount) {}
 
     private final ArrayDeque<UnappliedWrite> writes = new ArrayDeque<>(0);
     private long smallWriteBytes;
     private long largeWriteBytes;
+    private long copiedBytes;
     private long totalRecordCount;
 
     public boolean hasCapacity(long bytes, long recordCount) {
@@ -33,8 +34,13 @@ public final class WriteBacklog {
         return smallWriteBytes + largeWriteBytes;
     }
 
-    public void addWrite(long opNumber, long bytes, long recordCount) {
-        UnappliedWrite write = new UnappliedWrite(opNumber, bytes, recordCount);
+    /** Returns the part of {@link #getBytes} that puts with {@code keep_value} copy, and that the log therefore lacks. */
+    public long getCopiedBytes() {
+        return copiedBytes;
+    }
+
+    public void addWrite(long opNumber, long bytes, long addedCopyBytes, long recordCount) {
+        UnappliedWrite write = new UnappliedWrite(opNumber, bytes, addedCopyBytes, recordCount);
         writes.add(write);
         countWrite(write, 1);
     }
@@ -51,6 +57,7 @@ public final class WriteBacklog {
         } else {
             largeWriteBytes += sign * write.bytes();
         }
+        copiedBytes += sign * write.copiedBytes();
         totalRecordCount += sign * write.recordCount();
     }
 }

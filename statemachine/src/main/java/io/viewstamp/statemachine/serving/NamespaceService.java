@@ -37,6 +37,7 @@ import io.viewstamp.statemachine.sessions.RenewalRecord;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.snapshot.NamespaceSnapshot;
 import io.viewstamp.statemachine.snapshot.SnapshotMeter;
+import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import io.viewstamp.statemachine.work.WorkBudget;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +47,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A namespace: the replicated {@link NamespaceState} and, while this replica serves, a {@link WriteProcessor}. */
@@ -124,20 +125,20 @@ public final class NamespaceService implements GroupService {
      * IOException if that returns false.
      */
     public static NamespaceService restore(
-            ServiceContext context, InputStream input, NamespaceOptions options, LongPredicate hasCapacity)
+            ServiceContext context, InputStream input, NamespaceOptions options, Predicate<SnapshotSize> hasCapacity)
             throws IOException {
         return new NamespaceService(
                 context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasCapacity)));
     }
 
     /** Returns the last heap estimate that {@link #restore} would check, but builds no state. */
-    public static long measureSnapshot(InputStream input) throws IOException {
-        long[] heapBytes = {0};
-        NamespaceSnapshot.measureState(input, new SnapshotMeter(bytes -> {
-            heapBytes[0] = bytes;
+    public static SnapshotSize measureSnapshot(InputStream input) throws IOException {
+        SnapshotSize[] lastSize = {SnapshotSize.ZERO};
+        NamespaceSnapshot.measureState(input, new SnapshotMeter(size -> {
+            lastSize[0] = size;
             return true;
         }));
-        return heapBytes[0];
+        return lastSize[0];
     }
 
     @Override
@@ -396,7 +397,9 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public long getTransientBytes() {
-        return state.keys.getRetainedBytes() + applyQueue.getQueuedBytes();
+        return state.keys.getRetainedBytes()
+                + applyQueue.getQueuedBytes()
+                + (primary == null ? 0 : primary.getUnappliedCopyBytes());
     }
 
     @Override

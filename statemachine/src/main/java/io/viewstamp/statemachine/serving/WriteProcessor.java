@@ -142,6 +142,10 @@ final class WriteProcessor implements PrimaryInputs {
         return admission.isDelayingPutsForList();
     }
 
+    long getUnappliedCopyBytes() {
+        return admission.getUnappliedCopyBytes();
+    }
+
     TicketTable getTickets() {
         return tickets;
     }

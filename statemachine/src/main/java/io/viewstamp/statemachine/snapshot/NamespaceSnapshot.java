@@ -296,7 +296,7 @@ public final class NamespaceSnapshot implements Snapshot {
 
     private static byte[] readReplacedRecord(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
         byte[] record = readRecord(decoder);
-        meter.addBytes((long) record.length + History.CHANGE_OVERHEAD_BYTES);
+        meter.addHistoryBytes((long) record.length + History.CHANGE_OVERHEAD_BYTES);
         return record;
     }
 

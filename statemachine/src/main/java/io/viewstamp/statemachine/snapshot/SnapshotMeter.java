@@ -17,20 +17,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Estimates the heap of a state while its snapshot is read. It can be many times the size of the snapshot. */
 public final class SnapshotMeter {
     private static final int MIN_STEP_BYTES = 64 * 1024;
     private static final int STEP_DIVISOR = 64;
 
-    private final LongPredicate hasCapacity;
+    private final Predicate<SnapshotSize> hasCapacity;
     private long heapBytes;
+    private long historyBytes;
     private long discountBytes;
     private long discountLimitBytes = Long.MAX_VALUE;
     private long reportedBytes;
 
-    public SnapshotMeter(LongPredicate hasCapacity) {
+    public SnapshotMeter(Predicate<SnapshotSize> hasCapacity) {
         this.hasCapacity = hasCapacity;
     }
 
@@ -108,7 +109,12 @@ public final class SnapshotMeter {
                 Records.getSessionId(record) == 0 ? 0 : HeapDiscount.EPHEMERAL_KEY_BYTES);
     }
 
-    void addBytes(long bytes) throws IOException {
+    void addHistoryBytes(long bytes) throws IOException {
+        historyBytes += bytes;
+        addBytes(bytes);
+    }
+
+    private void addBytes(long bytes) throws IOException {
         addBytes(bytes, 0);
     }
 
@@ -118,7 +124,7 @@ public final class SnapshotMeter {
         long accountedBytes = heapBytes - Math.min(discountBytes, discountLimitBytes);
         if (accountedBytes - reportedBytes >= Math.max(MIN_STEP_BYTES, reportedBytes / STEP_DIVISOR)) {
             reportedBytes = accountedBytes;
-            if (!hasCapacity.test(accountedBytes)) {
+            if (!hasCapacity.test(new SnapshotSize(accountedBytes - historyBytes, accountedBytes))) {
                 throw new IOException("the snapshot's state needs at least " + accountedBytes
                         + " bytes, which exceeds the free memory");
             }

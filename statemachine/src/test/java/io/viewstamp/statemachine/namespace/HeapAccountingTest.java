@@ -189,8 +189,9 @@ class HeapAccountingTest {
         group.restoreBackup();
         assertThat(group.backup.getStateBytes()).isEqualTo(group.primary.getStateBytes());
         Snapshot snapshot = group.primary.takeSnapshot();
-        long meteredBytes =
-                NamespaceService.measureSnapshot(new ByteArrayInputStream(TestGroup.serializeSnapshot(snapshot)));
+        long meteredBytes = NamespaceService.measureSnapshot(
+                        new ByteArrayInputStream(TestGroup.serializeSnapshot(snapshot)))
+                .totalBytes();
         snapshot.release();
         long expectedBytes = group.primary.getStateBytes() + group.primary.getHistoryBytes();
         // The meter reports in steps of a 64th.

@@ -54,6 +54,10 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         backgroundThread.stall(durationNanos);
     }
 
+    public void stallBlockingThread(long durationNanos) {
+        blockingThread.stall(durationNanos);
+    }
+
     /** Adds {@code syncNanos} to each batch of the WAL. */
     public void setSyncNanos(long syncNanos) {
         walThread.setTaskNanos(syncNanos);

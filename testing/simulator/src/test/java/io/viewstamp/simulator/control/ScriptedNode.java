@@ -35,6 +35,8 @@ public final class ScriptedNode {
 
     public final SimulatedDisk disk;
 
+    private final Map<ProtocolEvent, Runnable> actionsByEvent = new EnumMap<>(ProtocolEvent.class);
+
     private final ScriptedCluster cluster;
     private final String host;
     private NodeIdentity identity;
@@ -102,6 +104,10 @@ public final class ScriptedNode {
             @Override
             public void onProtocolEvent(long groupId, ProtocolEvent event) {
                 eventCounts.merge(event, 1, Integer::sum);
+                Runnable action = actionsByEvent.remove(event);
+                if (action != null) {
+                    action.run();
+                }
                 if (restartFailure != null && event == ProtocolEvent.RESUMED_FROM_DISK) {
                     throw restartFailure;
                 }
@@ -168,6 +174,10 @@ public final class ScriptedNode {
         });
     }
 
+    public void runAtNextEvent(ProtocolEvent event, Runnable action) {
+        actionsByEvent.put(event, action);
+    }
+
     /** Counts the events of all groups and all runs. */
     public int countEvents(ProtocolEvent event) {
         return eventCounts.getOrDefault(event, 0);
@@ -212,6 +222,11 @@ public final class ScriptedNode {
 
     public void stallDisk(long durationMillis) {
         runtime.stallDisk(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    /** Delays the decoding of stored checkpoints. */
+    public void stallBlockingThread(long durationMillis) {
+        runtime.stallBlockingThread(durationMillis * Scheduler.MILLISECOND);
     }
 
     public void stallCheckpoints(long durationMillis) {

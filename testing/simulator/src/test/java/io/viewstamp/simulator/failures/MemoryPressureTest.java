@@ -30,11 +30,9 @@ import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.SetBalancerRequest;
-import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.server.budget.DiskSpace;
-import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
@@ -54,29 +52,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose group outgrows them, and requests whose effects are far larger than they are. */
-class MemoryPressureTest extends ScriptedFailureTest {
-    private static final long HEAP_BYTES = 8 << 20;
-    private static final ResourceLimits LIMITS = createLimits(HEAP_BYTES);
-    private static final String VALUE = "x".repeat(20_000);
-
-    private static ResourceLimits createLimits(long heapBytes) {
-        return new ResourceLimits(heapBytes, 1 << 24, 1 << 24, 1000);
-    }
-
-    private long getUsedBytes(String node, String resource) {
-        return cluster
-                .run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
-                .getStatus()
-                .getNodesList()
-                .stream()
-                .filter(status -> status.getName().equals(node))
-                .flatMap(status -> status.getResourcesList().stream())
-                .filter(usage -> usage.getResource().equals(resource))
-                .findFirst()
-                .orElseThrow()
-                .getUsed();
-    }
-
+class MemoryPressureTest extends ScriptedMemoryTest {
     private boolean haveEqualCommitNumbers() {
         return cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList().stream()
                         .map(member -> member.getCommitNumber())
@@ -92,32 +68,10 @@ class MemoryPressureTest extends ScriptedFailureTest {
                 .orElseThrow();
     }
 
-    private String getMemberStatus(String node) {
-        return cluster.getStatus(node, ScriptedClient.NAMESPACE).getMembersList().stream()
-                .filter(member -> member.getNode().equals(node))
-                .findFirst()
-                .orElseThrow()
-                .getStatus();
-    }
-
     private void waitUntilLoaded(String node) {
         cluster.waitUntil(
                 "the member has loaded the state",
                 () -> getMemberStatus(node).equals("normal") && haveEqualCommitNumbers());
-    }
-
-    private void putValues(String prefix, int keyCount) {
-        for (int index = 0; index < keyCount; index++) {
-            client.put(prefix + index, VALUE);
-        }
-    }
-
-    private void putSmallKeys(int keyCount) {
-        for (int first = 0; first < keyCount; first += 100) {
-            client.await(client.namespace.commitAsync(Transaction.of(IntStream.range(first, first + 100)
-                    .mapToObj(index -> Operation.put("k" + index, ""))
-                    .toArray(Operation[]::new))));
-        }
     }
 
     private List<CompletableFuture<CommandResult>> joinShardSets(int setCount, int shardCount) {
