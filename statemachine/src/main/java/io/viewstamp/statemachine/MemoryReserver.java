@@ -42,6 +42,11 @@ public interface MemoryReserver {
         }
     }
 
+    /** Returns the size of the unapplied writes that the members have room for. */
+    default long getMaxBacklogBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Replaces any earlier request. */
     void requestReservation(Demand demand);
 

@@ -159,6 +159,11 @@ public final class MemoryLedger {
             largeAccounts.remove(account);
         }
         updatePlan();
+        // A burst can fill the logs of a nearly full node between two updates.
+        if (logLimits.equals(LogLimits.UNLIMITED) && replicaUsage.logBytes() > getCheckpointStartBytes()) {
+            logLimits = computeLogLimits();
+            findExcessGroups();
+        }
     }
 
     /** Tells whether the next checkpoint of {@code account} exceeds the free disk space. */
@@ -460,9 +465,14 @@ public final class MemoryLedger {
         updatePlan();
     }
 
-    /** Checkpoints begin at half the limit, since the logs grow while they are written, and with the largest logs. */
+    /** Checkpoints begin at half the limit, since the logs grow while they are written. */
+    private long getCheckpointStartBytes() {
+        return plan.getLogLimitBytes() / 2;
+    }
+
+    /** Checkpoints begin with the largest logs. */
     private LogLimits computeLogLimits() {
-        long startBytes = plan.getLogLimitBytes() / 2;
+        long startBytes = getCheckpointStartBytes();
         if (replicaUsage.logBytes() <= startBytes && window == ReceiveWindow.OPEN) {
             return LogLimits.UNLIMITED;
         }

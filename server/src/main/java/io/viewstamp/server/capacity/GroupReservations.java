@@ -30,6 +30,9 @@ public final class GroupReservations implements MemoryReserver {
 
     private static final int SPARE_TO_DOWNLOAD_RATIO = 8;
 
+    /** A write is in the log, the queue of the WAL, the state and the history, and the primaries of four nodes share the room. */
+    private static final int ROOM_TO_BACKLOG_RATIO = 16;
+
     private final MemoryLedger ledger;
     private final GroupMemory memory;
     private final CapacityHost host;
@@ -142,6 +145,16 @@ public final class GroupReservations implements MemoryReserver {
     public boolean isMemoryShort(long addedBytes) {
         return host.getMembers().stream()
                 .anyMatch(member -> ledger.getMember(member).getFreeBytes() < addedBytes);
+    }
+
+    @Override
+    public long getMaxBacklogBytes() {
+        long maxBytes = Long.MAX_VALUE;
+        for (String member : host.getMembers()) {
+            long roomBytes = ledger.getMember(member).getReport().getPressure().getMaxWriteBytes();
+            maxBytes = roomBytes == 0 ? maxBytes : Math.min(maxBytes, roomBytes / ROOM_TO_BACKLOG_RATIO);
+        }
+        return maxBytes;
     }
 
     /** The chunks in flight occupy the heap of either node. */

@@ -533,6 +533,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
                 && report.status() == ReplicaStatus.NORMAL
                 && !state.isLoading()
                 && context.ledger().getReceiveWindow() == ReceiveWindow.OPEN
+                && memory.getUsage().logBytes()
+                        < context.ledger().getLogLimits().checkpointBytes()
                 && memory.hasReportedStreams();
     }
 

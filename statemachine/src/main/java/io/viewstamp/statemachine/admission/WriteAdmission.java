@@ -75,6 +75,9 @@ public final class WriteAdmission {
     private long admittedRecordCount;
     private boolean storesLargeValue;
 
+    /** Cached until the next tick, or until the backlog is short; otherwise 0. */
+    private long maxBacklogBytes;
+
     /** The last unapplied write that stores a large value, or 0. */
     private long largePutOpNumber;
 
@@ -105,11 +108,21 @@ public final class WriteAdmission {
     /** Returns false if a write of {@code priority} with the admitted size must wait. */
     private boolean hasCapacity(WritePriority priority) {
         return backlog.hasCapacity(admittedBytes, admittedRecordCount)
-                // A backup's receive window reflects a copy only after its execution.
-                && (admittedCopyBytes == 0
-                        || backlog.getCopiedBytes() < context.getHistoryLimits().pinnedBytes())
+                && ((priority != WritePriority.BULK && admittedCopyBytes == 0) || haveMembersRoomForBacklog())
                 && (priority != WritePriority.BULK || listThrottle.admitsPut(backlog.getBytes()))
                 && context.admitsWrite(priority, admittedBytes);
+    }
+
+    /** A member's receive window narrows only after it has received the backlog, and has executed its copies. */
+    private boolean haveMembersRoomForBacklog() {
+        if (backlog.getBytes() <= MAX_SMALL_VALUE_BYTES) {
+            maxBacklogBytes = 0;
+            return true;
+        }
+        if (maxBacklogBytes == 0) {
+            maxBacklogBytes = context.getMemoryReserver().getMaxBacklogBytes();
+        }
+        return backlog.getBytes() < maxBacklogBytes;
     }
 
     /** Returns true if {@code write} may be logged as it is. Otherwise {@link #tryAdmitWrite} decides. */
@@ -249,6 +262,7 @@ public final class WriteAdmission {
     }
 
     public void tick() {
+        maxBacklogBytes = 0;
         allocator.tick(backlog.getBytes());
     }
 

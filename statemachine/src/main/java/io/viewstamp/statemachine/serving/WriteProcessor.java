@@ -14,6 +14,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.HistoryPins;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
@@ -58,6 +59,9 @@ import java.util.Objects;
 final class WriteProcessor implements PrimaryInputs {
     private static final int MAX_UNCONFIRMED_REQUESTS = 131_072;
     private static final int PROBES_PER_TTL = 4;
+
+    // The compactor runs between ticks once the history has grown by an eighth of its limit, within these bounds.
+    private static final int MIN_HISTORY_GROWTH_BYTES = 16 << 10;
     private static final int MAX_HISTORY_GROWTH_BYTES = 2 << 20;
 
     private record UnconfirmedRequest(Request request, Caller caller) {}
@@ -90,8 +94,10 @@ final class WriteProcessor implements PrimaryInputs {
     private long lastProbeMillis;
     private boolean isCompactorTickDue;
 
-    /** The history at the last tick of the compactor. */
+    /** The smallest history since the last tick of the compactor. */
     private long compactedHistoryBytes;
+
+    private long maxHistoryGrowthBytes = MIN_HISTORY_GROWTH_BYTES;
 
     private boolean isStopped;
 
@@ -409,6 +415,7 @@ final class WriteProcessor implements PrimaryInputs {
         if (submission.keyWrite() != null) {
             tickets.onApplied(opNumber);
             applyKeyWrite(submission, submission.keyWrite());
+            tickCompactorIfDue();
             return;
         }
         LogEntry entry = submission.entry();
@@ -441,8 +448,6 @@ final class WriteProcessor implements PrimaryInputs {
             }
         }
         planScheduler.onApplied(entry);
-        // Short requests can copy much into the history between two ticks.
-        isCompactorTickDue |= state.keys.getHistoryHeapBytes() - compactedHistoryBytes > MAX_HISTORY_GROWTH_BYTES;
         if (entry.hasExpireSessions()) {
             context.runAtIterationEnd(this::continueExpiry);
         }
@@ -469,13 +474,19 @@ final class WriteProcessor implements PrimaryInputs {
 
     /**
      * Runs a due tick of the compactor. Called after each entry too, because consecutive long entries leave no tick
-     * between them.
+     * between them, and a burst can add much to the history.
      */
     private void tickCompactorIfDue() {
+        long historyBytes = state.keys.getHistoryHeapBytes();
+        compactedHistoryBytes = Math.min(compactedHistoryBytes, historyBytes);
+        isCompactorTickDue |= historyBytes - compactedHistoryBytes > maxHistoryGrowthBytes;
         if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
             isCompactorTickDue = false;
-            compactedHistoryBytes = state.keys.getHistoryHeapBytes();
-            compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(FeatureLevel.REVISION_ADVANCE));
+            compactedHistoryBytes = historyBytes;
+            HistoryLimits limits = context.getHistoryLimits();
+            maxHistoryGrowthBytes =
+                    Math.clamp(limits.pinnedBytes() / 8, MIN_HISTORY_GROWTH_BYTES, MAX_HISTORY_GROWTH_BYTES);
+            compactor.tick(limits, state.hasFeatureLevel(FeatureLevel.REVISION_ADVANCE));
         }
     }
 

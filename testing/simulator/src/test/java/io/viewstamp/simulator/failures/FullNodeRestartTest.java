@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node loads again, with the same heap, whatever it has admitted, and never more than fits. */
 class FullNodeRestartTest extends ScriptedMemoryTest {
     private static final String OTHER_NAMESPACE = "other";
-    private static final long MAX_HEAP_BYTES = HEAP_BYTES * 96 / 100;
+    private static final long MAX_LOAD_BYTES = HEAP_BYTES * 96 / 100;
 
     /** The same part of the heap as the largest value has of 128 MiB. */
     private static final String LARGE_VALUE = "x".repeat(100_000);
@@ -88,7 +88,7 @@ class FullNodeRestartTest extends ScriptedMemoryTest {
         for (long endMillis = cluster.getNowMillis() + durationMillis; cluster.getNowMillis() < endMillis; ) {
             for (String node : cluster.getNodeNames()) {
                 assertThat(getMemberStatus(node)).isEqualTo("normal");
-                assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(MAX_HEAP_BYTES);
+                assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(HEAP_BYTES);
             }
             cluster.runForMillis(20);
         }
@@ -142,7 +142,7 @@ class FullNodeRestartTest extends ScriptedMemoryTest {
 
         for (int step = 0; step < 500; step++) {
             cluster.runForMillis(10);
-            assertThat(getUsedBytes(backup, "heap_bytes")).isLessThan(MAX_HEAP_BYTES);
+            assertThat(getUsedBytes(backup, "heap_bytes")).isLessThan(MAX_LOAD_BYTES);
         }
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
     }

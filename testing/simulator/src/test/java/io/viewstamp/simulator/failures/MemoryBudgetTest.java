@@ -29,9 +29,6 @@ class MemoryBudgetTest extends ScriptedFailureTest {
 
     private static final String VALUE = "x".repeat(10_000);
 
-    /** The compaction and the checkpoint that follow a burst take less. */
-    private static final long SETTLING_MILLIS = 200;
-
     private ClusterStatus getClusterStatus(String node) {
         return cluster.run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
                 .getStatus();
@@ -73,13 +70,10 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         assertThat(new ScriptedClient(cluster, "candidate").becomeLeader().isLeader())
                 .isTrue();
         assertThat(putValues(client.namespace, 300, 10)).isEqualTo(300);
-        cluster.getNodeNames()
-                .forEach(
-                        node -> assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(LIMITS.heapBytes() * 90 / 100));
-        cluster.runForMillis(SETTLING_MILLIS);
         for (String node : cluster.getNodeNames()) {
             assertThat(getUsedBytes(node, "log_bytes") + getUsedBytes(node, "history_bytes"))
                     .isLessThan(HEAP_BYTES * 13 / 100);
+            assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(LIMITS.heapBytes() * 90 / 100);
         }
 
         cluster.restartWithLimits(LIMITS, cluster.getNodeNames());
@@ -103,9 +97,8 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         assertThat(putValues(client.namespace, 500, 500)).isBetween(290, 330);
         assertThatThrownBy(() -> client.put("new", VALUE)).hasMessageContaining("node " + backup);
         assertThat(putValues(client.namespace, 200, 10)).isEqualTo(200);
-        assertThat(getUsedBytes(backup, "heap_bytes")).isLessThan(LIMITS.heapBytes() * 90 / 100);
-        cluster.runForMillis(SETTLING_MILLIS);
         assertThat(getUsedBytes(backup, "history_bytes")).isLessThan(HEAP_BYTES / 20);
+        assertThat(getUsedBytes(backup, "heap_bytes")).isLessThan(LIMITS.heapBytes() * 90 / 100);
 
         cluster.getNode(backup).kill();
         cluster.runForMillis(5000);
