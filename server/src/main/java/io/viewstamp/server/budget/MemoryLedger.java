@@ -51,6 +51,8 @@ public final class MemoryLedger {
     /** When the window has not been open for this long, transfers lose their logs, and the node gives up its primaries. */
     private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long LASTING_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private record Placement(long bytes, long expiryNanos) {}
 
     /**
@@ -103,7 +105,7 @@ public final class MemoryLedger {
     private volatile LogLimits logLimits = LogLimits.UNLIMITED;
     private volatile HistoryLimits historyLimits;
     private volatile List<Long> excessGroupIds = List.of();
-    private volatile boolean cannotFreeLog;
+    private volatile long narrowedNanos;
 
     /**
      * Creates a ledger without accounts.
@@ -311,7 +313,17 @@ public final class MemoryLedger {
 
     /** Returns true if the window has not been open for a while, because checkpoints lack disk space or are too slow. */
     public boolean cannotFreeLog() {
-        return cannotFreeLog;
+        return narrowedNanos >= MAX_STALL_NANOS;
+    }
+
+    /** Returns true if that has lasted so long that even idle groups should have their primaries elsewhere. */
+    public boolean hasLastingStall() {
+        return narrowedNanos >= LASTING_STALL_NANOS;
+    }
+
+    /** Returns true if the window is closed for lack of memory, and has been narrow for a while. */
+    public boolean isHeapExhausted() {
+        return cannotFreeLog() && plan.getReceiveWindow() == ReceiveWindow.CLOSED;
     }
 
     public LogLimits getLogLimits() {
@@ -446,7 +458,7 @@ public final class MemoryLedger {
         if (window == ReceiveWindow.OPEN || windowOpenNanos == 0) {
             windowOpenNanos = nowNanos;
         }
-        cannotFreeLog = nowNanos - windowOpenNanos >= MAX_STALL_NANOS;
+        narrowedNanos = nowNanos - windowOpenNanos;
         logLimits = computeLogLimits();
         historyLimits = computeHistoryLimits();
         publishReport();
@@ -484,7 +496,7 @@ public final class MemoryLedger {
         // The mean keeps one log that cannot be freed from exempting all others.
         long thresholdBytes = Math.min(largestBytes / 2, replicaUsage.logBytes() / accountCount);
         return new LogLimits(
-                Math.max(GRANULARITY_BYTES, thresholdBytes), cannotFreeLog ? 0 : 1 + startBytes / 2 / accountCount);
+                Math.max(GRANULARITY_BYTES, thresholdBytes), cannotFreeLog() ? 0 : 1 + startBytes / 2 / accountCount);
     }
 
     private HistoryLimits computeHistoryLimits() {
@@ -533,7 +545,7 @@ public final class MemoryLedger {
     private void publishReport() {
         CapacityReport.Builder report = describeScarcestResource().setGroupHistoryBytes(historyLimits.pinnedBytes());
         report.getPressureBuilder()
-                .setCannotFreeLog(cannotFreeLog)
+                .setCannotFreeLog(cannotFreeLog())
                 .setLacksDiskSpace(
                         lackingDiskSpaceCount > 0 || disk.getReceiveWindow(segmentBytes, 0) != ReceiveWindow.OPEN);
         getMember(nodeName).setReport(reportBuilder.buildReport(report, plan, window));

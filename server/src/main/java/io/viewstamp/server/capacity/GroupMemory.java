@@ -94,6 +94,11 @@ public final class GroupMemory {
         return streamBytes == reportedStreamBytes;
     }
 
+    /** Returns true if the last checkpoint that was considered did not fit on the disk. */
+    public boolean lacksDiskSpace() {
+        return lacksDiskSpace;
+    }
+
     public void setLacksDiskSpace(boolean lacksDiskSpace) {
         if (lacksDiskSpace != this.lacksDiskSpace) {
             this.lacksDiskSpace = lacksDiskSpace;

@@ -65,7 +65,7 @@ public final class WriteGate {
     }
 
     /** A backup that cannot free its log stays behind, but a primary would stop the writes of its group. */
-    private void transferPrimaryIfStalled() {
+    public void transferPrimaryIfStalled() {
         if (!ledger.cannotFreeLog() || host.getNanoTime() - transferNanos < PRIMARY_TRANSFER_INTERVAL_NANOS) {
             return;
         }

@@ -87,6 +87,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     private final GroupLog log;
     private final GroupMemory memory;
     private final GroupReservations reservations;
+    private final WriteGate gate;
     private final StateResidency residency;
     private final GroupServiceContext serviceContext;
     private final GroupCheckpoints checkpoints;
@@ -138,8 +139,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         this.memory = new GroupMemory(groupId, context.ledger(), this);
         this.reservations = new GroupReservations(
                 context.ledger(), memory, this, loop.getRandom().nextLong());
-        GroupCapacity capacity =
-                new GroupCapacity(memory, reservations, new WriteGate(context.ledger(), this, this::transferPrimary));
+        this.gate = new WriteGate(context.ledger(), this, this::transferPrimary);
+        GroupCapacity capacity = new GroupCapacity(memory, reservations, gate);
         this.serviceContext = new GroupServiceContext(
                 this, loop, context, capacity, peerLevels, owner.getDeliveryWindow(), resources.tickClock());
         ServiceFactory services =
@@ -757,6 +758,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     @Override
     public void probePrimary() {
         callReplica(Replica::probePrimary);
+    }
+
+    void transferPrimaryIfStalled() {
+        gate.transferPrimaryIfStalled();
     }
 
     /** Hands the primary role to one of the caught-up backups that are {@code suitable}, outside of the current call. */

@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
 public final class ReplicaLoop implements GroupOwner {
+    /** The ticks between two searches for the primaries of a node that cannot free its log. */
+    private static final int STALL_SCAN_TICK_COUNT = 50;
+
     private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(TickClock.INTERVAL_MILLIS);
     private static final long WATCHDOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_TICK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -69,6 +72,8 @@ public final class ReplicaLoop implements GroupOwner {
 
     private final PeerHealth peers = new PeerHealth();
     private final LoopResources resources;
+    private final ArrayDeque<HostedGroup> stalledPrimaries = new ArrayDeque<>(0);
+    private int stallTickCount;
     private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<SetAsideGroup> setAsideGroups = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet deletedGroupIds = new LongOpenHashSet();
@@ -357,12 +362,24 @@ public final class ReplicaLoop implements GroupOwner {
                 group.wake();
             }
         }
+        transferNextStalledPrimary();
         notifier.notifyNextGroups();
         if (context.observer().shouldVerifySleepingGroups() && !notifier.hasPendingEvents()) {
 
             groups.values().forEach(HostedGroup::verifySleep);
         }
         resources.ticks().runPass(loop.getNanoTime());
+    }
+
+    /** The first write of an idle group would otherwise wait for this transfer. One per tick causes no storm of view changes. */
+    private void transferNextStalledPrimary() {
+        if (!context.ledger().hasLastingStall()) {
+            stalledPrimaries.clear();
+        } else if (!stalledPrimaries.isEmpty()) {
+            stalledPrimaries.remove().transferPrimaryIfStalled();
+        } else if (++stallTickCount % STALL_SCAN_TICK_COUNT == 0) {
+            groups.values().stream().filter(HostedGroup::isServing).forEach(stalledPrimaries::add);
+        }
     }
 
     /** For a change of the whole node on which the ticks of its groups depend. */

@@ -73,6 +73,8 @@ final class StateResidency {
         if (!state.isUnloaded()) {
             if (isStalled && !group.isQuorumReachable()) {
                 unloadIfHistoryDelaysWrites();
+            } else if (needsRoomForLog()) {
+                state.unloadState();
             }
         } else if (nowNanos - nextNoticeNanos >= 0) {
             nextNoticeNanos = nowNanos + NOTICE_INTERVAL_NANOS;
@@ -98,13 +100,28 @@ final class StateResidency {
         }
     }
 
+    /** Returns true on a backup that the quorum needs, and that can accept no entry until a deletion lets a checkpoint fit. */
+    private boolean needsRoomForLog() {
+        return ledger.isHeapExhausted()
+                && memory.lacksDiskSpace()
+                && !state.isLoading()
+                && !group.isPrimary()
+                && group.isQuorumReachable()
+                && !hasOtherQuorum();
+    }
+
+    private boolean hasOtherQuorum() {
+        return group.listReachablePeers().size() > group.getMembers().size() / 2;
+    }
+
     private void tickUnloaded(Replica replica, ReplicaReport report, long nowNanos) {
         if (group.isPrimary()) {
             group.transferPrimary(member -> !noticeNanosByMember.containsKey(member));
         }
-        long freeBytes = group.isQuorumReachable()
-                ? memory.getLoadableBytes()
-                : Math.min(memory.getLoadableBytes(), ledger.getSpareBytes());
+        long freeBytes =
+                group.isQuorumReachable() && (hasOtherQuorum() || !memory.lacksDiskSpace() || group.isPrimary())
+                        ? memory.getLoadableBytes()
+                        : Math.min(memory.getLoadableBytes(), ledger.getSpareBytes());
         if (state.canRetryLoading(freeBytes) && nowNanos - nextLoadNanos >= 0) {
             nextLoadNanos = nowNanos + loadBackoff.getNextDelayNanos(nowNanos);
             state.retryLoading();

@@ -5,6 +5,7 @@ import io.viewstamp.server.budget.HeapReservation;
 import io.viewstamp.server.capacity.GroupMemory;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.sessions.StatelessRenewalRecord;
 import io.viewstamp.statemachine.snapshot.SnapshotSize;
 import io.viewstamp.storage.GroupStorage;
 import java.util.Objects;
@@ -27,6 +28,9 @@ public final class HostedState {
     // At most one of these two is set.
     private @Nullable GroupService service;
     private @Nullable StateLoader loader;
+
+    /** Set from the first note that arrives while there is no {@link #service}. */
+    private @Nullable StatelessRenewalRecord statelessRecord;
 
     private boolean replicaServing;
 
@@ -189,6 +193,7 @@ public final class HostedState {
             stopReads();
         }
         service = newService;
+        statelessRecord = newLoader == null ? null : statelessRecord;
         loader = newLoader;
         runner.onLoaderChanged();
     }
@@ -198,18 +203,27 @@ public final class HostedState {
         return service == null ? FeatureLevel.INITIAL : service.getFeatureLevel();
     }
 
-    /** Drops the note while the state is being loaded; {@link #setService} then reports that. */
+    /** A state that is loaded later lacks the notes until then; {@link #setService} reports that. */
     public void recordNote(byte[] note) {
         if (service != null) {
             service.recordNote(note);
+            return;
         }
+        if (statelessRecord == null) {
+            statelessRecord = new StatelessRenewalRecord(loop.getNanoTime());
+        }
+        statelessRecord.recordNote(note, loop.getNanoTime());
     }
 
     public byte[] summarizeNotes() {
-        return service == null ? new byte[0] : service.summarizeNotes();
+        if (service != null) {
+            return service.summarizeNotes();
+        }
+        return statelessRecord == null ? new byte[0] : statelessRecord.createSummary(loop.getNanoTime());
     }
 
     public void onNotesMissed() {
+        statelessRecord = null;
         if (service != null) {
             service.onNotesMissed();
         }

@@ -77,6 +77,10 @@ final class Allocator {
                 : Allocation.getDefaultInstance();
     }
 
+    boolean isExhausted() {
+        return allocation.getIsExhausted();
+    }
+
     String getShortage() {
         return allocation.getShortage();
     }

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.clients.ClientTable;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.log.ServingClock;
@@ -21,8 +22,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 public final class ResultEvictor {
     /** The interval between checks, on the serving clock. A client without a new request in one interval is idle. */
     private static final long INTERVAL_MILLIS = 15_000;
-
-    private static final int MIN_RESULT_BYTES = 1024;
 
     private final ServiceContext context;
     private final NamespaceState state;
@@ -82,8 +81,9 @@ public final class ResultEvictor {
                 .removeIf(entry ->
                         entry.getLongValue() <= lastCheckMillis || !state.clients.hasClient(entry.getLongKey()));
         Long2LongMap earlierNumbers = nextNumbersByClientId;
-        nextNumbersByClientId =
-                isMemoryShort() ? state.clients.findClientsWithResults(MIN_RESULT_BYTES) : Long2LongMaps.EMPTY_MAP;
+        nextNumbersByClientId = isMemoryShort()
+                ? state.clients.findClientsWithResults(ClientTable.MAX_SMALL_RESULT_BYTES)
+                : Long2LongMaps.EMPTY_MAP;
         for (Long2LongMap.Entry client : nextNumbersByClientId.long2LongEntrySet()) {
             long nextNumber = client.getLongValue();
             if (earlierNumbers.get(client.getLongKey()) == nextNumber
@@ -96,7 +96,7 @@ public final class ResultEvictor {
     }
 
     public long getTickDelayMillis() {
-        return state.clients.getResultBytes() < MIN_RESULT_BYTES
+        return state.clients.getResultBytes() < ClientTable.MAX_SMALL_RESULT_BYTES
                         && deadlineMillisByClientId.isEmpty()
                         && nextNumbersByClientId.isEmpty()
                 ? Long.MAX_VALUE

@@ -64,6 +64,7 @@ public final class WriteAdmission {
     private final Allocator allocator;
     private final GrowthEstimator estimator;
     private final ListThrottle listThrottle;
+    private final SurplusClientEvictor surplusEvictor;
     private final WriteBacklog backlog = new WriteBacklog();
 
     /** What the writes that must be repeated have needed at their execution. */
@@ -93,6 +94,7 @@ public final class WriteAdmission {
         this.state = state;
         this.loggedLevel = loggedLevel;
         this.allocator = new Allocator(context.getMemoryReserver(), state, log, clock, loggedLevel);
+        this.surplusEvictor = new SurplusClientEvictor(state.clients, log);
         this.estimator = new GrowthEstimator(state);
         this.listThrottle = new ListThrottle(context, state.keys, pins);
     }
@@ -192,7 +194,7 @@ public final class WriteAdmission {
         }
         boolean mayUseReserve = shortfall != null
                 ? shortfall.mayUseReserve()
-                : isExempt || growthBytes == 0 || handler.mayUseReserve(command);
+                : isExempt || growthBytes == 0 || handler.mayUseReserve(command, estimator);
         Decision decision = allocator.admitWrite(isExempt ? 0 : growthBytes, backlog.getBytes(), mayUseReserve);
         if (decision == Decision.MUST_WAIT) {
             return false;
@@ -264,9 +266,10 @@ public final class WriteAdmission {
     public void tick() {
         maxBacklogBytes = 0;
         allocator.tick(backlog.getBytes());
+        surplusEvictor.tick(allocator.isExhausted() && !isAllocationEnforced() && state.isActive());
     }
 
     public long getTickDelayMillis() {
-        return allocator.getTickDelayMillis();
+        return surplusEvictor.isIdle() ? allocator.getTickDelayMillis() : 0;
     }
 }

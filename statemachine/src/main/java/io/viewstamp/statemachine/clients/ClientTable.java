@@ -10,6 +10,7 @@ import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.Iterator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientTable {
     /** {@link #freeBytes} keeps this many clients registered. */
     private static final int MIN_CLIENT_COUNT = 256;
+
+    /** A client with no more results than this keeps them for longer when memory is short. */
+    public static final int MAX_SMALL_RESULT_BYTES = 1024;
 
     /** The least recently active client first. */
     private final Long2ObjectLinkedOpenHashMap<ClientEntry> clients = new Long2ObjectLinkedOpenHashMap<>();
@@ -53,6 +57,30 @@ public final class ClientTable {
 
     public long estimateHeapBytes() {
         return (long) clients.size() * HeapSizes.CLIENT_BYTES + resultBytes;
+    }
+
+    /** Returns the ids of all clients, the least recently active first. */
+    public LongIterator iterateClientIds() {
+        return clients.keySet().iterator();
+    }
+
+    public long getResultBytes(long clientId) {
+        return clients.get(clientId).getResultBytes();
+    }
+
+    /** Frees up to about {@code bytes} of the large results of the {@link #MIN_CLIENT_COUNT} least recently active clients. Returns the freed size. */
+    public long freeLargeResults(long bytes) {
+        long initialBytes = resultBytes;
+        Iterator<ClientEntry> iterator = clients.values().iterator();
+        for (int count = 0;
+                count < MIN_CLIENT_COUNT && initialBytes - resultBytes < bytes && iterator.hasNext();
+                count++) {
+            ClientEntry client = iterator.next();
+            while (initialBytes - resultBytes < bytes && client.getResultBytes() > MAX_SMALL_RESULT_BYTES) {
+                discardFirstResult(client);
+            }
+        }
+        return initialBytes - resultBytes;
     }
 
     /** Frees up to about {@code bytes} of registrations and results, beginning with the least recently active client. */

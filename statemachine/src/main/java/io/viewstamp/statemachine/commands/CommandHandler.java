@@ -75,7 +75,7 @@ public interface CommandHandler {
     }
 
     /** Returns true if the growth by {@code command} may come from the memory that is reserved for coordination. */
-    default boolean mayUseReserve(Command command) {
+    default boolean mayUseReserve(Command command, GrowthEstimator estimator) {
         return true;
     }
 

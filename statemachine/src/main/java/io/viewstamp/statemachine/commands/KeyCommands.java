@@ -81,7 +81,7 @@ final class KeyCommands implements CommandHandler {
                     + result.getDeleteRange().getSerializedSize()
                     + result.getTxn().getSerializedSize();
             state.allocationLimit.checkKeyChanges(
-                    hasEphemeralPut(command), entry.getWrite().getClientId() == 0 ? 0 : resultBytes);
+                    hasEphemeralPut(command, state), entry.getWrite().getClientId() == 0 ? 0 : resultBytes);
         }
     }
 
@@ -120,7 +120,7 @@ final class KeyCommands implements CommandHandler {
 
     @Override
     public WritePriority getPriority(Command command, GrowthEstimator estimator) {
-        if (containsPut(command, put -> put.getSessionId() == 0)) {
+        if (containsPut(command, put -> !estimator.isEphemeralPut(put))) {
             return WritePriority.BULK;
         }
         return releasesKeys(command, estimator) ? WritePriority.RELEASE : WritePriority.COORDINATION;
@@ -141,12 +141,17 @@ final class KeyCommands implements CommandHandler {
     }
 
     @Override
-    public boolean mayUseReserve(Command command) {
-        return hasEphemeralPut(command) && command.getSerializedSize() <= AllocationLimit.MAX_LOCK_BYTES;
+    public boolean mayUseReserve(Command command, GrowthEstimator estimator) {
+        return containsPut(command, estimator::isEphemeralPut)
+                && command.getSerializedSize() <= AllocationLimit.MAX_LOCK_BYTES;
     }
 
-    private static boolean hasEphemeralPut(Command command) {
-        return containsPut(command, put -> put.getSessionId() != 0);
+    private static boolean hasEphemeralPut(Command command, NamespaceState state) {
+        return containsPut(
+                command,
+                state.hasFeatureLevel(AllocationLimit.REVISED_RESERVE_LEVEL)
+                        ? new GrowthEstimator(state)::isEphemeralPut
+                        : put -> put.getSessionId() != 0);
     }
 
     private static boolean containsPut(Command command, Predicate<PutRequest> condition) {

@@ -124,7 +124,7 @@ final class LifecycleCommands implements CommandHandler {
     }
 
     @Override
-    public boolean mayUseReserve(Command command) {
+    public boolean mayUseReserve(Command command, GrowthEstimator estimator) {
         return !command.hasImportKeys();
     }
 

@@ -109,7 +109,7 @@ public final class LogExecutor {
             long initialBytes = state.clients.getResultBytes();
             state.clients.addKeyWriteResult(
                     write.clientId(), state.keys.getRevision(), write.isConditional(), state.settings);
-            state.allocationLimit.displaceClients(state.clients.getResultBytes() - initialBytes);
+            state.allocationLimit.displaceResults(state.clients.getResultBytes() - initialBytes);
         } else if (write.clientId() != 0 && result != null) {
             cacheResult(write.clientId(), result);
         }
@@ -121,7 +121,7 @@ public final class LogExecutor {
         if (state.effects.shortfall == null) {
             long initialBytes = state.clients.getResultBytes();
             state.clients.addResult(clientId, result, state.settings);
-            state.allocationLimit.displaceClients(state.clients.getResultBytes() - initialBytes);
+            state.allocationLimit.displaceResults(state.clients.getResultBytes() - initialBytes);
         }
     }
 
@@ -267,7 +267,7 @@ public final class LogExecutor {
             }
             if (isFirstStep && !entry.getBypassesAllocation() && state.allocationLimit.isLimited()) {
                 long addedBytes = handler.estimateGrowth(command, estimator);
-                state.allocationLimit.checkGrowth(addedBytes, handler.mayUseReserve(command));
+                state.allocationLimit.checkGrowth(addedBytes, handler.mayUseReserve(command, estimator));
             }
             handler.execute(command, execution, result);
             if (state.isSuspended()) {

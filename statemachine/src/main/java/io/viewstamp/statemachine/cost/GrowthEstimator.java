@@ -60,6 +60,12 @@ public final class GrowthEstimator {
                 existing.computeAddedBytes(request.getResize(), 0), request.getResize() - existing.elections.size(), 0);
     }
 
+    /** Returns true if the key of {@code put} has a session afterwards. */
+    public boolean isEphemeralPut(PutRequest put) {
+        byte[] record = put.getKeepSession() ? state.keys.tree.get(put.getKey().toByteArray()) : null;
+        return put.getSessionId() != 0 || (record != null && Records.getSessionId(record) != 0);
+    }
+
     public boolean enlargesRecord(PutRequest put) {
         byte[] replaced = state.keys.tree.get(put.getKey().toByteArray());
         if (replaced == null) {

@@ -11,6 +11,9 @@ import io.viewstamp.statemachine.format.Allocation;
  * next attempt unless a member is full. See journal/decisions/memory-allocations.md.
  */
 public final class AllocationLimit {
+    /** From this feature level on, a put that keeps its session may use the reserve, and large results are displaced first. */
+    public static final int REVISED_RESERVE_LEVEL = 5;
+
     /** Applies until the first allocation entry. */
     public static final Allocation UNLIMITED = Allocation.newBuilder()
             .setStateBytes(Long.MAX_VALUE)
@@ -27,7 +30,7 @@ public final class AllocationLimit {
     private static final int MAX_DISPLACING_RESULT_BYTES = 8 * 1024;
 
     /** By how much registrations and results may exceed an exhausted allocation before they displace others. */
-    private static final int CLIENT_MARGIN_BYTES = 64 * 1024;
+    public static final int CLIENT_MARGIN_BYTES = 64 * 1024;
 
     /** What a write needs beyond the state before it. */
     public record Shortfall(long bytes, boolean mayUseReserve) {}
@@ -99,8 +102,18 @@ public final class AllocationLimit {
     /** A deletion needs a registration and has a result, so neither is refused. They displace older ones instead. */
     public void displaceClients(long addedBytes) {
         if (allocation.getIsExhausted()) {
-            long excessBytes = state.estimateHeapBytes() - allocation.getStateBytes() - CLIENT_MARGIN_BYTES;
-            state.clients.freeBytes(Math.min(addedBytes, excessBytes));
+            state.clients.freeBytes(Math.min(addedBytes, getExcessBytes()));
         }
+    }
+
+    /** As {@link #displaceClients}, for a new result. */
+    public void displaceResults(long addedBytes) {
+        boolean prefersLargeResults = allocation.getIsExhausted() && state.hasFeatureLevel(REVISED_RESERVE_LEVEL);
+        displaceClients(addedBytes
+                - (prefersLargeResults ? state.clients.freeLargeResults(Math.min(addedBytes, getExcessBytes())) : 0));
+    }
+
+    private long getExcessBytes() {
+        return state.estimateHeapBytes() - allocation.getStateBytes() - CLIENT_MARGIN_BYTES;
     }
 }

@@ -9,23 +9,26 @@ import java.util.List;
 
 /** The ages of the sessions in the records of a quorum: this primary's own, and the summaries of f backups. */
 final class QuorumAges {
+    /** The default value of the map is the age of an absent session. */
+    private record BackupAges(Long2LongMap agesBySessionId, long lastNoteAgeMillis) {}
+
     private final RenewalRecord ownRecord;
-    private final List<Long2LongMap> backupAges;
+    private final List<BackupAges> backupAges;
 
     QuorumAges(RenewalRecord ownRecord, List<byte[]> summaries) {
         this.ownRecord = ownRecord;
         this.backupAges = summaries.stream().map(QuorumAges::decodeSummary).toList();
     }
 
-    /** Returns a map whose default value, 0, is the age of an absent session. */
-    private static Long2LongMap decodeSummary(byte[] encodedSummary) {
+    private static BackupAges decodeSummary(byte[] encodedSummary) {
         try {
             RenewalSummary summary = RenewalSummary.parseFrom(encodedSummary);
             Long2LongMap agesBySessionId = new Long2LongOpenHashMap(summary.getSessionIdsCount());
             for (int index = 0; index < summary.getSessionIdsCount(); index++) {
                 agesBySessionId.put(summary.getSessionIds(index), summary.getAgesMillis(index));
             }
-            return agesBySessionId;
+            agesBySessionId.defaultReturnValue(summary.getDefaultAgeMillis());
+            return new BackupAges(agesBySessionId, summary.getLastNoteAgeMillis());
         } catch (InvalidProtocolBufferException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -34,8 +37,10 @@ final class QuorumAges {
     /** Returns a lower bound of the time since the last acknowledged renewal of {@code session} was sent, in any view. */
     long getAgeMillis(Session session) {
         long ageMillis = ownRecord.getAgeMillis(session);
-        for (Long2LongMap agesBySessionId : backupAges) {
-            ageMillis = Math.min(ageMillis, agesBySessionId.get(session.id));
+        for (BackupAges ages : backupAges) {
+            // As in a RenewalRecord, a slow failover counts as at most a third of the TTL.
+            long gapMillis = Math.min(ages.lastNoteAgeMillis(), session.ttlMillis / 3);
+            ageMillis = Math.min(ageMillis, ages.agesBySessionId().get(session.id) + gapMillis);
         }
         return ageMillis;
     }

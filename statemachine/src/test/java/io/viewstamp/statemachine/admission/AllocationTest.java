@@ -162,6 +162,23 @@ class AllocationTest {
     }
 
     @Test
+    void putThatKeepsASessionCountsAsCoordinationOnlyForAnEphemeralKey() {
+        group.execute(Requests.putEphemeral("leader", "", group.openSession(10_000)));
+        group.execute(put("persistent", ""));
+        group.limitMemory(0, 1 << 20);
+        Command.Builder proclamation = put("leader", "x".repeat(200));
+        proclamation.getPutBuilder().setKeepSession(true);
+        Command.Builder enlargement = put("persistent", "x".repeat(200));
+        enlargement.getPutBuilder().setKeepSession(true);
+
+        assertThat(group.getFailureCode(enlargement)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        group.minWritePriority = WritePriority.COORDINATION;
+        assertThat(group.getFailureCode(enlargement)).isEqualTo(FailureCode.OVERLOADED);
+        assertThat(group.execute(executeAll(proclamation)).getTxn().getSucceeded())
+                .isTrue();
+    }
+
+    @Test
     void restrictedWindowAdmitsTheAcquisitionOfALockWithManyWaiters() {
         long sessionId = group.openSession(10_000);
         for (int index = 0; index < 300; index++) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.Requests;
@@ -18,8 +19,12 @@ import io.viewstamp.statemachine.TestGroup;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cached results of writes that a member admits beyond its reserve. */
+/** The cached results of writes that a member admits beyond its reserve, at each feature level. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevel.INITIAL, 2, 3, 4, FeatureLevel.CURRENT})
 class SurplusResultsTest {
     private static final String LONG_KEY = "k".repeat(4096);
     private static final int MAX_GROWTH_BYTES = 64 * 1024;
@@ -27,7 +32,8 @@ class SurplusResultsTest {
     private final TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
     private final long[] clientIds;
 
-    SurplusResultsTest() {
+    SurplusResultsTest(int featureLevel) {
+        group.supportedFeatureLevel = featureLevel;
         group.execute(activate(1, 0, 0));
         group.isCallerNode = false;
         group.execute(put(LONG_KEY, "x".repeat(200_000)));
@@ -65,9 +71,9 @@ class SurplusResultsTest {
     }
 
     @Test
-    void keyReadsDisplaceTheResultsOfTheLeastRecentClients() throws IOException {
+    void keyReadsDisplaceTheLargeResultsOfTheLeastRecentClients() throws IOException {
         long stateBytes = exceedReserve();
-
+        Response smallResult = sendWrites(clientIds[0], 1, delete("absent", ""));
         for (int index = 1; index <= 20; index++) {
             sendWrites(clientIds[index], 10, createConflictingRelease());
         }
@@ -76,7 +82,10 @@ class SurplusResultsTest {
         assertThat(group.backup.getStateBytes()).isLessThanOrEqualTo(stateBytes + MAX_GROWTH_BYTES);
         group.restoreBackup();
         group.changeView(true, 0);
-
+        // The execution of level 4 displaces results in the order of their clients' activity alone.
+        if (group.supportedFeatureLevel != FeatureLevel.MEMORY_ALLOCATIONS) {
+            assertThat(sendWrites(clientIds[0], 1, delete("absent", ""))).isEqualTo(smallResult);
+        }
         assertThat(sendWrites(clientIds[20], 1, createConflictingRelease()).hasWrite())
                 .isTrue();
         assertThat(group.getFailureCode(writeNumbered(clientIds[1], 10, 1, createConflictingRelease())))
@@ -92,6 +101,16 @@ class SurplusResultsTest {
         group.advanceTime(100);
 
         assertThat(group.backup.getStateBytes()).isLessThanOrEqualTo(stateBytes + MAX_GROWTH_BYTES);
+    }
+
+    @Test
+    void removalIsLoggedOnceWhileItIsUncommitted() {
+        exceedReserve();
+        sendWrites(clientIds[0], 20, createConflictingRelease());
+        group.runTicks(200, () -> {});
+
+        assertThat(group.getUncommittedCount())
+                .isEqualTo(group.supportedFeatureLevel < FeatureLevel.MEMORY_ALLOCATIONS ? 1 : 0);
     }
 
     @Test

@@ -53,7 +53,9 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void laggingBackupCatchesUpWhileAWipedMemberRecovers(boolean isPrimary) {
-        startCluster(createOptions(NamespaceOptions.DEFAULT, 2 << 20, 256 << 10, 16_384));
+        // Each member writes one checkpoint during the large puts. A later one would drop the entries that the backup
+        // misses.
+        startCluster(createOptions(NamespaceOptions.DEFAULT, 9 << 20, 256 << 10, 16_384));
         IntStream.range(0, 20).forEach(index -> client.put("large" + index, VALUE.repeat(400)));
         ScriptedNode laggingBackup = cluster.getNode(backups.getFirst());
         exceedDiskLimit(laggingBackup);

@@ -419,13 +419,24 @@ class MemoryPressureTest extends ScriptedMemoryTest {
     }
 
     @Test
-    @ExpectedFailure("the backup has no memory for the entries that precede the deletion")
+    void deletionFreesAnOvercommittedGroupWhoseQuorumNeedsABackupWithALongerLog() {
+        assertDeletionSucceedsWithALaggingBackup(40);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "the backup needs entries that the others have dropped, and has no disk space for their checkpoint")
     void deletionFreesAnOvercommittedGroupWhoseQuorumNeedsALaggingBackup() {
+        assertDeletionSucceedsWithALaggingBackup(100);
+    }
+
+    /** One backup has no disk space for a checkpoint during {@code overwriteCount} more overwrites than the others. */
+    private void assertDeletionSucceedsWithALaggingBackup(int overwriteCount) {
         startCluster(LIMITS);
         putValues("key", 220);
         cluster.getNode(backups.getFirst()).setDiskSpace(new DiskSpace(1L << 30, 3 << 20));
         cluster.runForMillis(1000);
-        putValues("key", 100);
+        putValues("key", overwriteCount);
         overcommitWithoutDiskSpace();
 
         cluster.getNode(backups.getLast()).kill();
@@ -434,6 +445,8 @@ class MemoryPressureTest extends ScriptedMemoryTest {
 
         assertThatCode(() -> operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key"))))
                 .doesNotThrowAnyException();
+        cluster.runForMillis(60_000);
+        assertThat(getMemberStatus(backups.getFirst())).isEqualTo("normal");
     }
 
     @ParameterizedTest
@@ -722,6 +735,21 @@ class MemoryPressureTest extends ScriptedMemoryTest {
         cluster.runForMillis(10_000);
         putValues("new", 150);
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE, "emptied");
+    }
+
+    @Test
+    void namespaceWithoutAQuorumReleasesItsUnusedAllocationWithoutAnEvent() {
+        startCluster(LIMITS);
+        cluster.getNode(primary).skipSleepVerification();
+        client.put("key", VALUE);
+        client.await(client.namespace.compareAndSetAsync("absent", VALUE.repeat(25), 1));
+        cluster.runForMillis(200);
+        long initialBytes = getUsedBytes(primary, "memory_bytes");
+
+        backups.forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(3000);
+
+        assertThat(initialBytes - getUsedBytes(primary, "memory_bytes")).isGreaterThan(20L * VALUE.length());
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +153,29 @@ class SilentWorkerTest extends ScriptedFailureTest {
         cluster.network.blockLink(primary, backups.get(backupIndex), 60 * Scheduler.SECOND);
         long silenceMillis = silenceAfterRenewal(succession);
 
+        injectFault("kill", primary);
+
+        assertGrantedInTime(succession, silenceMillis);
+    }
+
+    /** With {@code missesLastRenewal}, only the unloaded backup knows of that renewal. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unloadedBackupDoesNotRestartTheTtl(boolean missesLastRenewal) {
+        startLiveWorkers(3, false);
+        IntStream.range(0, 20).forEach(index -> client.put("key" + index, "x".repeat(100_000)));
+        cluster.restartWithLimits(new ResourceLimits(1 << 20, 1 << 24, 1 << 24, 1000), List.of(backups.getLast()));
+        Succession succession = startSuccession();
+        assertThat(cluster.getStatus(primary, NAMESPACE).getMembersList())
+                .anyMatch(member -> member.getStatus().equals("unloaded"));
+        if (missesLastRenewal) {
+            waitForRenewal(succession.owner());
+            cluster.runForMillis(TTL_MILLIS / 3 - 50);
+            cluster.network.blockLink(primary, backups.getFirst(), 60 * Scheduler.SECOND);
+        }
+        long silenceMillis = silenceAfterRenewal(succession);
+
+        cluster.runForMillis(missesLastRenewal ? 0 : 1_500);
         injectFault("kill", primary);
 
         assertGrantedInTime(succession, silenceMillis);

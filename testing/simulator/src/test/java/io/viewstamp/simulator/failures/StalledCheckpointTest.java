@@ -50,11 +50,7 @@ class StalledCheckpointTest extends ScriptedFailureTest {
                 .orElseThrow();
         assertThat(listPrimaries()).contains(node);
         cluster.getNode(node).stallCheckpoints(180_000);
-        overwriteFor(50);
-        // A group moves its primary when a write has to wait for it.
-        IDLE_NAMESPACES.forEach(
-                name -> client.await(client.client.getNamespace(name).putAsync("key", "")));
-        overwriteFor(10);
+        overwriteFor(60);
         int expectedCount = countStartedViews();
 
         if (continuesWriting) {
