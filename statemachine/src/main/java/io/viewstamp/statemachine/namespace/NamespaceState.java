@@ -184,6 +184,9 @@ public final class NamespaceState implements FeatureLevelSource {
                 opNumber,
                 keys.getRevision(),
                 generation -> sessions.openSession(request, generation, ownerId, maxOwnedCount));
+        if (hasFeatureLevel(FeatureLevel.UNIQUE_SESSION_IDS)) {
+            sessions.skipId(session.id);
+        }
         effects.openedSessions.add(session);
         return session;
     }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTable {
     public static final int MAX_SESSION_COUNT = 1_000_000;
 
+    /** The counter needs 34 years for so many ids, at 1,000 sessions a second. */
+    private static final long MAX_SKIPPED_ID_COUNT = 1L << 40;
+
     /** The sessions in the order of opening, which a snapshot preserves. */
     private final OrderedSessions orderedSessions = new OrderedSessions();
 
@@ -108,6 +111,13 @@ public final class SessionTable {
         Session session = new Session(id, generation, request.getTtlMillis(), request.getSecretHash(), ownerId);
         addSession(session);
         return session;
+    }
+
+    /** Keeps the counter from assigning {@code id}. An etcd client has no generation, and would renew that session as its lease. */
+    public void skipId(long id) {
+        if (id >= nextSessionId && id - nextSessionId < MAX_SKIPPED_ID_COUNT) {
+            nextSessionId = id + 1;
+        }
     }
 
     private void addSession(Session added) {

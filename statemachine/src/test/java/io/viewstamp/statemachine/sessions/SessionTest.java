@@ -198,6 +198,20 @@ class SessionTest {
         assertThat(group.call(renewal).getRenewSessions().getTtlMillisList()).containsExactly(0L, TTL_MILLIS);
     }
 
+    @Test
+    void counterAssignsNoIdThatAClientHasChosen() {
+        for (long chosenId : new long[] {sessionId + 1, sessionId + 3, Long.MAX_VALUE}) {
+            group.execute(Command.newBuilder()
+                    .setOpenSession(OpenSessionRequest.newBuilder()
+                            .setTtlMillis(TTL_MILLIS)
+                            .setSessionId(chosenId)));
+            group.execute(closeSession(chosenId));
+        }
+
+        assertThat(group.openSession(TTL_MILLIS)).isEqualTo(sessionId + 4);
+        assertThat(group.tryRenew(sessionId + 1)).isFalse();
+    }
+
     private record Renewal(long sessionId, long sendMillis, TestCaller caller) {}
 
     @ParameterizedTest

@@ -91,6 +91,24 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     }
 
     @Test
+    @ExpectedFailure("The gets of all connections of a loop share batches, which count as one client")
+    void clientsShareTheReadRateWhateverTheirConcurrency() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setReadsPerSecond(RATE));
+        List<ScriptedClient> lightClients = IntStream.range(0, 4)
+                .mapToObj(index -> new ScriptedClient(cluster, "light" + index))
+                .toList();
+
+        var _ = new ClosedLoop(500, () -> client.namespace.getAsync("key"));
+        List<ClosedLoop> lightLoads = lightClients.stream()
+                .map(light -> new ClosedLoop(2, () -> light.namespace.getAsync("key")))
+                .toList();
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat(lightLoads).allMatch(load -> load.getSuccessCount() / DURATION_SECONDS > RATE / 10);
+    }
+
+    @Test
     void timeoutNamesTheRateAndItsRemovalEndsTheDelay() {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(1));
