@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +43,8 @@ import picocli.CommandLine.Option;
 public final class RestoreCommand extends TransferCommand {
     /** Approximates a key's memory beyond its bytes; it affects only the order of restores. */
     private static final long KEY_OVERHEAD_BYTES = 100;
+
+    private static final long ABORT_TIMEOUT_SECONDS = 6;
 
     @Mixin
     ReplicasOption replicas = new ReplicasOption();
@@ -149,12 +153,7 @@ public final class RestoreCommand extends TransferCommand {
         int restoredCount = 0;
         for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
             try {
-                BackupProgress total = admin.restoreNamespace(
-                        backup.getKey(),
-                        replicas.count,
-                        backup.getValue(),
-                        lockWait.toLockWait(overridesKnownTtl),
-                        this::reportProgress);
+                BackupProgress total = restoreNamespace(admin, backup.getKey(), backup.getValue());
                 restoredCount++;
                 Optional<LockWaitStatus> wait =
                         LockWaitReport.reportWait(client.getAdmin(), backup.getKey(), getTerminal());
@@ -175,6 +174,25 @@ public final class RestoreCommand extends TransferCommand {
                     restoredCount == 0 ? ExitCode.UNAVAILABLE : ExitCode.OUTCOME_UNKNOWN,
                     "restored " + restoredCount + " namespaces and skipped " + unavailableNamespaces
                             + ", which exist but are unavailable; see: viewstamp status");
+        }
+    }
+
+    /** On SIGINT or SIGTERM, the restore frees its name before the JVM exits. */
+    private BackupProgress restoreNamespace(Admin admin, String namespace, Path backup) throws IOException {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (!end.isDone()) {
+                caller.interrupt();
+                end.completeOnTimeout(false, ABORT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join();
+            }
+        }));
+        try {
+            return admin.restoreNamespace(
+                    namespace, replicas.count, backup, lockWait.toLockWait(overridesKnownTtl), this::reportProgress);
+        } finally {
+            end.complete(true);
         }
     }
 

@@ -413,6 +413,8 @@ public final class DefaultAdmin implements Admin {
 
     /** Frees the name and the imported keys. If this fails, the catalog does it once the restore has been idle for 60 s. */
     private void abortRestore(String name, long groupId, Exception cause) {
+        // An interrupt may be the cause, and would cancel this call too.
+        boolean wasInterrupted = Thread.interrupted();
         try {
             withTimeout(Duration.ofNanos(Math.min(timeoutNanos, ABORT_TIMEOUT.toNanos())))
                     .call(AdminRequest.newBuilder()
@@ -422,6 +424,10 @@ public final class DefaultAdmin implements Admin {
                                     .setAbort(true)));
         } catch (RuntimeException e) {
             cause.addSuppressed(e);
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 }

@@ -227,6 +227,8 @@ class CatalogRecoveryTest {
 
     private Response attemptRecovery(AdminRequest.Builder recovery, String... returningNodes) {
         Response response = cluster.await(cluster.sendAdmin("n5", recovery));
+        // A former member that hears of the move before the replacement deletes its obsolete replica.
+        cluster.runForMillis(1_000);
         List.of(returningNodes).forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(20_000);
         return response;

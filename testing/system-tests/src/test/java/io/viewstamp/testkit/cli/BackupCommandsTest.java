@@ -193,6 +193,24 @@ class BackupCommandsTest {
     }
 
     @Test
+    void interruptedRestoreFreesItsName() {
+        cli.run("put key value").getText();
+        Path file = directory.resolve("backup");
+        cli.run("backup " + file).getText();
+
+        assertThatThrownBy(() -> cluster.getAdmin().restoreNamespace("interrupted", 0, file, progress -> {
+                    if (progress.keyCount() > 0) {
+                        Thread.currentThread().interrupt();
+                        throw new IllegalStateException("injected interrupt");
+                    }
+                }))
+                .hasNoSuppressedExceptions();
+
+        assertThat(Thread.interrupted()).isTrue();
+        cli.run("restore -n interrupted " + file).getText();
+    }
+
+    @Test
     void failedRestoreFreesItsNameAtOnce() {
         cli.run("put key value").getText();
         Path file = directory.resolve("backup");
