@@ -84,6 +84,7 @@ final class NamespaceFollower {
                     isFailing = true;
                     report("is not being backed up: " + e.getMessage());
                 }
+                checkCredential();
             }
             if (isAbsent) {
                 recordAbsence(startMillis);
@@ -104,6 +105,15 @@ final class NamespaceFollower {
         return failure instanceof UnavailableException
                 || failure instanceof QuotaExceededException
                 || failure.getCode() == FailureCode.UNSUPPORTED;
+    }
+
+    /** The calls of a namespace only time out once its nodes refuse the credential. An administrative call fails with that refusal. */
+    private void checkCredential() {
+        try {
+            var _ = context.client().getAdmin().getClusterId();
+        } catch (UnavailableException _) {
+            // An outage says nothing about the credential.
+        }
     }
 
     /** Drops uncommitted records. The log is verified once, so that no change is appended to a damaged one. */

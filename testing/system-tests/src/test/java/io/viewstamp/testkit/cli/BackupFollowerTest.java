@@ -181,6 +181,22 @@ class BackupFollowerTest {
     }
 
     @Test
+    void revokedCredentialEndsTheFollower() {
+        startFollower(false);
+        waitForState(_ -> true);
+
+        interceptorsByMethod.put("getClusterId", _ -> {
+            throw ViewstampException.of(FailureCode.UNAUTHENTICATED, "the credential is revoked");
+        });
+        interceptorsByMethod.put("getInfo", _ -> {
+            throw ViewstampException.of(FailureCode.UNAVAILABLE, "timeout elapsed");
+        });
+
+        Polling.waitUntil("the end of the follower", CommandRunner.TIMEOUT, follower::isDone);
+        assertThat(follower.exceptionNow()).hasMessageContaining("revoked");
+    }
+
+    @Test
     void unreadableNamespaceEndsTheFollowerAndRefusesARestoreOfAll() throws InterruptedException {
         startFollower(true);
         waitForState(_ -> true);
