@@ -302,7 +302,8 @@ final class WriteProcessor implements PrimaryInputs {
         }
         admission.onAppended(log.getLastOpNumber());
         resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
-        countRevocation(command, 1);
+        // A refusal has replaced the command, and the logged one is what apply subtracts.
+        countRevocation(entry.getWrite().getCommand(), 1);
         tickets.onAppended(decoded, log.getLastOpNumber());
         return true;
     }

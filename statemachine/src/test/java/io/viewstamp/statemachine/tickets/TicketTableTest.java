@@ -57,6 +57,18 @@ class TicketTableTest {
         assertThat(hasKey("lock/a")).isTrue();
     }
 
+    @Test
+    void revocationWithAnExpiredTicketMakesNoRenewalNeedTheLog() {
+        long ticket = acquireTicket(revokeSession(sessionId));
+        group.advanceTime(LIFETIME_MILLIS);
+        assertThat(group.getFailureCode(write(revokeSession(sessionId)).setReleaseTicket(ticket)))
+                .isEqualTo(FailureCode.FENCED);
+
+        group.isLogFull = true;
+
+        assertThat(group.tryRenew(sessionId)).isTrue();
+    }
+
     /** The new primary has granted as many tickets as the old one, so consecutive numbers would match. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
