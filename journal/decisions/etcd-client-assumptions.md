@@ -1,7 +1,7 @@
 # What the etcd API must assume of its clients
 
 With [release tickets](release-tickets.md) in place, some ways remained for an etcd client to get a wrong result. The first five below were claimed to be beyond any server. This file checks those claims.
-The test is whether two executions give the nodes the same input but need different answers. The results stand as [assumptions](../../docs/reference/guarantees.md#etcd-clients), and `EtcdAssumptionsTest` pins the first three.
+The test is whether two executions give the nodes the same input but need different answers. The results stand as [assumptions](../../docs/reference/guarantees.md#etcd-clients). A [second review](#second-review) fixed parts of them, and `EtcdAssumptionsTest` has an expected failure for each that a test can show.
 
 ## A release that is abandoned but not cancelled: the claim holds
 
@@ -62,3 +62,35 @@ An independent tester (a model) checked these arguments. The first six hold. The
 and [is back](../bugs/etcd-withdrawal-after-adoption.md). Only the plain read remains an assumption.
 
 HTTP/1.1 does have one round trip before the final response: a redirect to a URL that names the ticket. It is no remedy, because a client that follows no redirects, such as curl by default, could then delete nothing.
+
+## Second review
+
+A developer (a model) who had written none of the above checked it again, and tried what could be fixed.
+
+| Claim | Verdict |
+|---|---|
+| An abandoned release, on two connections | Holds. The two executions have the same input. |
+| The same on one connection | It was a choice, and is [fixed](../bugs/etcd-acquisition-overtakes-open-release.md). Clients with one endpoint, such as python-etcd3, have only this case. |
+| A proxy that answers PINGs | Holds. |
+| The JSON gateway | Holds for HTTP itself. A node could write an interim response and wait for its TCP acknowledgement, which a closed socket does not send. Any TCP proxy acknowledges it by itself, and it needs the kernel's send queue, so it was not built. |
+| Relying on a lock after a failed release | Holds. The release may have applied before the cancellation, with its response still in transit, and `ResumeElection` then sends nothing that a node could refuse. A watch reports the deletion, and a keepalive says nothing about keys. |
+| A library's own retry | Holds. The first response can be lost after any round trip, so a repetition equals a new call. jetcd's repeated Unlock is a new release of the key that the caller was releasing anyway, and is ordered like any other. |
+| A lost lease after two TTLs | Holds. The comparison with `2 * 1000 * ttl` is in the installed `etcd3`, and needs no message from a node. |
+| The withdrawal after a plain read | Did not hold, and is [fixed except for listings of a waiting key](etcd-key-adoption.md). |
+| A Put that overtakes a later one | It can be fixed, and remains a choice; see below. |
+
+**Ordered puts, measured again.** The earlier load never wrote a key twice. This build passed each Put to `OrderedRelease`, with a ticket for its key, in one of two namespaces of the same three nodes.
+A Put that had timed out on a paused node then left the later value; in the other namespace it overwrote it. Nodes (with the first JIT tier only) and clients shared four cores of a machine with a load near 58.
+Each load ran for 3 s, and the order alternated.
+
+| Per second | Puts as they are | Ordered | Ratio |
+|---|---|---|---|
+| Puts of 1 writer | 546 / 1,029 / 901 | 546 / 664 / 624 | 1.00 / 0.65 / 0.69 |
+| Puts of 64 writers on 100,000 keys | 16,343 / 19,656 / 21,086 | 11,600 / 8,812 / 12,807 | 0.71 / 0.45 / 0.61 |
+| Puts of 32 writers on one key | 10,552 / 10,878 / 11,353 | 4,520 / 3,935 / 3,390 | 0.43 / 0.36 / 0.30 |
+| Gets of 32 readers beside them | 11,803 / 11,869 / 12,401 | 4,683 / 3,918 / 3,485 | 0.40 / 0.33 / 0.28 |
+
+One writer that acknowledged no PING delayed another client's read of its key from 1 ms to 927 ms.
+
+It was not kept. The history without it is linearizable, because a write with an unknown outcome may take effect at any later time, so the change would add a guarantee that etcd does not have. Its price is a third to two thirds of
+the rate, and any stalled writer would stop the readers of any key. The cheaper design above would not help the contended key, where its condition nearly always fails.

@@ -38,6 +38,8 @@ public final class ClientConnection extends ChannelDuplexHandler {
     /** Identifies this connection to the limits per client of a namespace. */
     public final long clientId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
+    public final OpenReleases openReleases = new OpenReleases();
+
     /** The estimated size of the watches of all its streams. */
     public long watchBytes;
 

@@ -1,6 +1,8 @@
 package io.viewstamp.etcd.kv;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.viewstamp.etcd.call.OpenReleases;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
@@ -23,8 +25,12 @@ public final class KeyCalls {
 
     private KeyCalls() {}
 
-    public static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {
-        return keyspace.execute(Command.newBuilder().setPut(NativeRequests.toPut(request)))
+    public static CompletableFuture<Etcd.PutResponse> putKey(
+            Keyspace keyspace, OpenReleases openReleases, Etcd.PutRequest request) {
+        Command.Builder command = Command.newBuilder().setPut(NativeRequests.toPut(request));
+        Context call = Context.current();
+        return openReleases
+                .runAfterReleases(keyspace.getName(), command.build(), () -> keyspace.execute(command, call))
                 .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
     }
 

@@ -80,7 +80,10 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     }
 
     private void writeUnlessCancelled(PutRequest.Builder put, Compare.Builder condition) {
-        CompletableFuture<Boolean> confirmation = call.confirmNotCancelled();
+        CompletableFuture<Boolean> confirmation = call.getConnection()
+                .openReleases
+                .runAfterReleases(
+                        keyspace.getName(), Command.newBuilder().setPut(put).build(), call::confirmNotCancelled);
         call.retainRequestDuring(confirmation);
         continueWith(confirmation, _ -> writeCandidate(put, condition));
     }

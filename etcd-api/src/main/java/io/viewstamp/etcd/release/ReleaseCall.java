@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.call.EtcdErrors;
+import io.viewstamp.etcd.call.OpenReleases;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.kv.EtcdResponses;
@@ -87,15 +88,26 @@ public final class ReleaseCall {
     }
 
     private CompletableFuture<Etcd.HeaderResponse> executeForHeader(Command.Builder command) {
-        return executeInOrder(command.build()).thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
+        Command release = command.build();
+        return getOpenReleases()
+                .addRelease(keyspace.getName(), release, executeInOrder(release))
+                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
     }
 
     private CompletableFuture<CommandResult> executeDeletions(Command.Builder builder) {
         Command command = builder.build();
         List<DeleteRangeRequest> deletions = TxnOperations.listDeletions(command);
-        if (deletions.isEmpty()) {
-            return keyspace.execute(builder, callContext);
-        }
+        return deletions.isEmpty()
+                ? getOpenReleases()
+                        .runAfterReleases(keyspace.getName(), command, () -> keyspace.execute(builder, callContext))
+                : getOpenReleases().addRelease(keyspace.getName(), command, executeRelease(command, deletions));
+    }
+
+    private OpenReleases getOpenReleases() {
+        return call.getConnection().openReleases;
+    }
+
+    private CompletableFuture<CommandResult> executeRelease(Command command, List<DeleteRangeRequest> deletions) {
         if (deletions.stream().anyMatch(ReleaseCall::isProbablyLeased)) {
             return executeInOrder(command);
         }

@@ -86,7 +86,15 @@ final class CallRouter {
                                         call.isJson(),
                                         call::reserveResponse)
                                 .readRange()));
-        addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
+        addMethod(
+                EtcdMethods.PUT,
+                Priority.SHORT_CALL,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        _ -> Access.WRITE,
+                        (view, request) -> KeyCalls.putKey(view, call.getConnection().openReleases, request)));
         addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);
         addRelease(
                 EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, ReleaseCall::executeTxn);

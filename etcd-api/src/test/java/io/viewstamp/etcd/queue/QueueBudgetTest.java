@@ -97,7 +97,7 @@ class QueueBudgetTest {
         Keyspace keyspace = new Keyspace(
                 loop,
                 createStub(Admin.class, (_, _, _) -> null),
-                createStub(Namespace.class, (_, _, _) -> raw),
+                createStub(Namespace.class, (_, method, _) -> method.getName().equals("getRaw") ? raw : "default"),
                 ClusterStatus.getDefaultInstance(),
                 "n1");
         ClientConnection connection = new ClientConnection(channel, connections, null);

@@ -74,7 +74,8 @@ class LevelThreeReleaseTest {
                 .setLastConfirmationNumber(commands.size())
                 .build()));
     });
-    private final Namespace namespace = createStub(Namespace.class, (_, _, _) -> raw);
+    private final Namespace namespace =
+            createStub(Namespace.class, (_, method, _) -> method.getName().equals("getRaw") ? raw : "default");
     private final EventLoop loop = createStub(EventLoop.class, (_, _, _) -> null);
     private final Keyspace keyspace = new Keyspace(
             loop, createStub(Admin.class, (_, _, _) -> null), namespace, ClusterStatus.getDefaultInstance(), "n1");
