@@ -18,3 +18,5 @@ unverified, as after a reboot, and the groups recover by themselves.
 **Limit.** An empty node that reaches a running member stores recovering replicas at once. If a majority does so, its intact disks still count as old.
 
 **Test.** `WrongDataDirectoryTest.runWithoutTheVolumeMakesItOldOnlyIfItStoresAReplica`.
+
+**Later.** That limit is [gone](empty-majority-makes-disks-old.md).

@@ -123,6 +123,11 @@ final class Recovering implements Role {
             if (!poller.knowsOwnIncarnation()) {
                 return;
             }
+            // No recovery can finish, and a new incarnation would make this node's intact disk old if that returns.
+            if (context.metadata.stateLost && poller.hasTooManyLosses()) {
+                reportRefusal();
+                return;
+            }
             context.metadata.incarnations[context.getMembers().indexOf(context.self)] +=
                     context.incarnationForgotten ? FORGOTTEN_INCARNATION_INCREMENT : 1;
             context.incarnationForgotten = false;
@@ -169,12 +174,14 @@ final class Recovering implements Role {
                     proposeGroupRecovery();
                 }
             }
-            case TOO_MANY_LOSSES -> {
-                if (!refusalReported) {
-                    refusalReported = true;
-                    context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_REFUSED);
-                }
-            }
+            case TOO_MANY_LOSSES -> reportRefusal();
+        }
+    }
+
+    private void reportRefusal() {
+        if (!refusalReported) {
+            refusalReported = true;
+            context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_REFUSED);
         }
     }
 

@@ -63,12 +63,17 @@ final class RecoveryPoller {
         if (!hasAllResponses() || countRecovered() >= context.getQuorumSize()) {
             return Verdict.WAIT;
         }
-        if (context.getMembers().stream().filter(this::hasLostState).count() >= context.getQuorumSize()) {
+        if (hasTooManyLosses()) {
             return Verdict.TOO_MANY_LOSSES;
         }
         boolean allWaiting = responses.values().stream()
                 .allMatch(reply -> reply.phase() == RecoveryPhase.RECOVERED || reply.phase() == RecoveryPhase.WAITING);
         return allWaiting ? Verdict.PROPOSE : Verdict.WAIT;
+    }
+
+    /** Counts a member without an answer as lost. */
+    boolean hasTooManyLosses() {
+        return context.getMembers().stream().filter(this::hasLostState).count() >= context.getQuorumSize();
     }
 
     /** Returns this member's index in the order of proposers: the recovering members, those with intact state first. */

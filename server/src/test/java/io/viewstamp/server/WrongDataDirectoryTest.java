@@ -49,8 +49,12 @@ class WrongDataDirectoryTest implements StorageListener {
     }
 
     private void storeGroup(Path directory) throws IOException {
+        storeGroup(directory, 1, List.of(new byte[1]));
+    }
+
+    private void storeGroup(Path directory, long groupId, List<byte[]> entries) throws IOException {
         try (Storage storage = openStorage(directory).storage()) {
-            storage.openGroup(1, tasks::add).rewrite(new byte[1], 0, List.of(), 0);
+            storage.openGroup(groupId, tasks::add).rewrite(new byte[1], 0, entries, 0);
             while (!tasks.isEmpty()) {
                 tasks.remove().run();
             }
@@ -133,6 +137,30 @@ class WrongDataDirectoryTest implements StorageListener {
     }
 
     @Test
+    void runWithoutTheVolumeMakesOnlyTheGroupsOldOfWhichItStoresData(@TempDir Path parent) throws IOException {
+        storeGroup(dataDirectory, 2, List.of(new byte[1]));
+        Path volume = Files.move(dataDirectory, parent.resolve("volume"));
+        storeGroup(dataDirectory, 1, List.of());
+        storeGroup(dataDirectory, 2, List.of(new byte[1]));
+
+        Files.move(dataDirectory, parent.resolve("mount-point"));
+        Files.move(volume, dataDirectory);
+
+        assertCondition(Condition.UNVERIFIED, Condition.STALE);
+        assertCondition(Condition.UNVERIFIED, Condition.STALE);
+    }
+
+    @Test
+    void directoryWithoutDataDoesNotDisplaceTheCorrectOneAfterAReboot(@TempDir Path mistyped) throws IOException {
+        Files.delete(runtimeDirectory.resolve("watermark"));
+        Files.delete(runtimeDirectory.resolve("watermark.disk"));
+
+        storeGroup(mistyped, 1, List.of());
+
+        assertCondition(Condition.UNVERIFIED);
+    }
+
+    @Test
     void directoryWithoutAnIdGetsOneAndStaysCurrent() throws IOException {
         Files.delete(dataDirectory.resolve(DiskId.FILE_NAME));
 
@@ -172,10 +200,10 @@ class WrongDataDirectoryTest implements StorageListener {
         assertCondition(Condition.CURRENT);
     }
 
-    private void assertCondition(Condition expectedCondition) throws IOException {
+    private void assertCondition(Condition... expectedConditions) throws IOException {
         Storage.Opened opened = openStorage(dataDirectory);
         opened.storage().close();
-        assertThat(opened.groups()).extracting(StoredGroup::condition).containsExactly(expectedCondition);
+        assertThat(opened.groups()).extracting(StoredGroup::condition).containsExactly(expectedConditions);
     }
 
     private Storage.Opened openStorage(Path directory) throws IOException {

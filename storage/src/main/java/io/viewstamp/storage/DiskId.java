@@ -3,6 +3,8 @@ package io.viewstamp.storage;
 import io.viewstamp.storage.WatermarkStore.DiskLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * The file that holds the random, non-zero id of a data directory. Releases before 0.4.0 ignore it. See
@@ -26,19 +28,25 @@ public final class DiskId {
      * Refuses {@code directory} while the directory that the watermark describes is still at its path. A run in {@code
      * directory} would replace that watermark, and so mark the other directory as an old copy.
      *
-     * <p>Deletes the watermark of a directory without replicas, such as the mount point of a missing volume. That run has
-     * acknowledged nothing, so it does not make any other directory old.
+     * <p>A directory without data, such as the mount point of a missing volume, has acknowledged nothing. It is never
+     * protected, and its watermark is deleted.
+     *
+     * @return selects the groups for which the watermark can prove {@code directory} old. That of another directory proves it only
+     *     for the groups of which that one has held data.
      */
-    static void checkPreviousDirectory(DataDirectory directory, WatermarkStore store) throws IOException {
+    static LongPredicate checkPreviousDirectory(DataDirectory directory, WatermarkStore store) throws IOException {
         DiskLocation previous = store.readDiskLocation();
-        if (previous == null) {
-            return;
+        if (previous == null || (previous.diskId() != ABSENT && previous.diskId() == readId(directory))) {
+            return _ -> true;
         }
-        if (previous.diskId() == ABSENT) {
+        // Release 0.4.0 stores no group ids, and marks a directory without replicas by the absent id.
+        Set<Long> groupIds = previous.diskId() == ABSENT ? Set.of() : store.readGroupIds();
+        if (groupIds != null && groupIds.isEmpty()) {
             store.delete();
-        } else if (previous.diskId() != readId(directory)) {
+        } else {
             refuseIfPresent(directory, previous);
         }
+        return groupId -> groupIds == null || groupIds.contains(groupId);
     }
 
     /** Refuses an old copy, which has the id of its original, while the original is still at another path. */
@@ -55,14 +63,6 @@ public final class DiskId {
                     + previous.path() + " still holds disk_id=" + formatId(previous.diskId())
                     + "; start with that path, or rename or delete it to continue without its data");
         }
-    }
-
-    /** Records the directory that the watermark describes. Its id is withheld until it holds a replica. */
-    static void storeLocation(StorageEnvironment environment, long diskId, boolean hasReplicas) throws IOException {
-        environment
-                .watermarkStore()
-                .storeDiskLocation(new DiskLocation(
-                        hasReplicas ? diskId : ABSENT, environment.directory().getPath()));
     }
 
     /** A disk that fails, or is no longer mounted, must not keep the node from starting on its replacement. */

@@ -1,6 +1,7 @@
 package io.viewstamp.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +13,7 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -19,8 +21,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +47,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
     private static final String PREPARED_FILE_NAME = "watermark.tmp";
     private static final String CLAIM_FILE_NAME = "watermark.claim";
     private static final String LOCATION_FILE_NAME = "watermark.disk";
+    private static final String GROUPS_FILE_NAME = "watermark.groups";
     private static final String DEPOSIT_FILE_PREFIX = "watermark.deposit-";
     private static final String OWNER_FILE_PREFIX = "watermark.owner-";
 
@@ -165,6 +171,34 @@ public final class MappedWatermarkStore implements WatermarkStore {
                             .putLong(location.diskId())
                             .put(path)
                             .array());
+        }
+    }
+
+    @Override
+    public @Nullable Set<Long> readGroupIds() throws IOException {
+        Path file = directory.resolve(GROUPS_FILE_NAME);
+        if (!Files.isRegularFile(file)) {
+            return null;
+        }
+        LongBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer();
+        return IntStream.range(0, buffer.limit()).mapToObj(buffer::get).collect(Collectors.toSet());
+    }
+
+    @Override
+    public void storeGroupIds(Set<Long> groupIds) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(groupIds.size() * Long.BYTES);
+        groupIds.forEach(buffer::putLong);
+        writeOrDeleteFile(GROUPS_FILE_NAME, buffer.array());
+    }
+
+    @Override
+    public void addGroupId(long groupId) throws IOException {
+        Path file = directory.resolve(GROUPS_FILE_NAME);
+        try {
+            Files.write(file, ByteBuffer.allocate(Long.BYTES).putLong(groupId).array(), APPEND);
+        } catch (IOException e) {
+            LOG.debug("Cannot append to {}, so the watermark applies to all groups", file, e);
+            Files.deleteIfExists(file);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,12 +64,15 @@ final class Recovery {
     }
 
     static Recovery recoverDirectory(
-            StorageOptions options, StorageEnvironment environment, @Nullable Watermark confirmedPosition)
+            StorageOptions options,
+            StorageEnvironment environment,
+            @Nullable Watermark confirmedPosition,
+            LongPredicate isCoveredByWatermark)
             throws IOException {
         // A killed process may have renamed the manifest without syncing it; nothing may be deleted on that basis.
         environment.directory().sync();
         Recovery recovery = new Recovery(options, environment.directory(), environment.openingExecutor());
-        recovery.recover(environment.watermarkStore(), confirmedPosition);
+        recovery.recover(environment.watermarkStore(), confirmedPosition, isCoveredByWatermark);
         return recovery;
     }
 
@@ -96,7 +100,9 @@ final class Recovery {
         }
     }
 
-    private void recover(WatermarkStore store, @Nullable Watermark confirmedPosition) throws IOException {
+    private void recover(
+            WatermarkStore store, @Nullable Watermark confirmedPosition, LongPredicate isCoveredByWatermark)
+            throws IOException {
         Manifest manifest = fileNames.contains(Manifest.FILE_NAME) ? Manifest.readFrom(directory) : null;
         checkNodeName(directory, manifest, options.nodeName());
         Watermark watermark = readWatermark(store, manifest, confirmedPosition);
@@ -134,7 +140,7 @@ final class Recovery {
             if (group.isCurrent()) {
                 currentGroupIds.add(groupId);
             }
-            group.applyVerdict(verdict);
+            group.applyVerdict(isStale() && !isCoveredByWatermark.test(groupId) ? Condition.UNVERIFIED : verdict);
         });
         verifyCheckpoints();
         for (ReplayedGroup group : replayedGroups.values()) {
@@ -150,7 +156,10 @@ final class Recovery {
         if (verdict != Condition.CORRUPT) {
             deleteUnreferencedFiles();
         }
-        inheritsRuns = manifest != null && shouldInheritRuns(manifest);
+        // A run that inherits its groups records one verdict for all of them.
+        inheritsRuns = manifest != null
+                && shouldInheritRuns(manifest)
+                && (!isStale() || replayedGroups.keySet().stream().allMatch(isCoveredByWatermark::test));
         if (inheritsRuns) {
             keepSyncedSegments();
         }

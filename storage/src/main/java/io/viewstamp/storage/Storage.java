@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,8 +109,10 @@ public final class Storage implements Closeable {
         Closeable directoryLock = directory.lock();
         try {
             directory.trackLockFile();
-            DiskId.checkPreviousDirectory(environment.directory(), environment.watermarkStore());
-            Recovery recovery = Recovery.recoverDirectory(options, environment, confirmedPosition);
+            LongPredicate isCoveredByWatermark =
+                    DiskId.checkPreviousDirectory(environment.directory(), environment.watermarkStore());
+            Recovery recovery =
+                    Recovery.recoverDirectory(options, environment, confirmedPosition, isCoveredByWatermark);
             if (recovery.isStale()) {
                 DiskId.checkOriginalOfOldCopy(environment.directory(), environment.watermarkStore());
             }

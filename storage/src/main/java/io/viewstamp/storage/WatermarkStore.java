@@ -2,6 +2,7 @@ package io.viewstamp.storage;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,17 @@ public interface WatermarkStore {
 
         @Override
         public void storeDiskLocation(DiskLocation location) {}
+
+        @Override
+        public @Nullable Set<Long> readGroupIds() {
+            return null;
+        }
+
+        @Override
+        public void storeGroupIds(Set<Long> groupIds) {}
+
+        @Override
+        public void addGroupId(long groupId) {}
 
         @Override
         public void prepare(Watermark watermark) {}
@@ -69,6 +81,15 @@ public interface WatermarkStore {
 
     void storeDiskLocation(DiskLocation location) throws IOException;
 
+    /** Returns the groups of which that directory has held a log entry or a checkpoint in its last run, or null if they are unknown. */
+    @Nullable
+    Set<Long> readGroupIds() throws IOException;
+
+    void storeGroupIds(Set<Long> groupIds) throws IOException;
+
+    /** Has no effect while the groups are unknown. */
+    void addGroupId(long groupId) throws IOException;
+
     /** Stores the first watermark of a new run beside the current one, before the manifest names that run. */
     void prepare(Watermark watermark) throws IOException;
 
@@ -95,7 +116,7 @@ public interface WatermarkStore {
     /** Lets another process use the store. */
     default void close() throws IOException {}
 
-    /** The {@link DiskId} of a data directory, or 0 while its run has stored no replica, and its absolute path. */
+    /** The {@link DiskId} of a data directory, and its absolute path. */
     record DiskLocation(long diskId, String path) {}
 
     /**

@@ -1,10 +1,13 @@
 package io.viewstamp.storage;
 
+import io.viewstamp.storage.WatermarkStore.DiskLocation;
 import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +44,10 @@ final class WriteAheadLog implements Closeable {
     private final SyncMarker syncMarker;
     private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
+    private final Set<Long> groupIdsWithData = new HashSet<>();
 
     private InheritedSegments inheritedSegments = new InheritedSegments();
     private int formatVersion;
-    private boolean hasReplicas;
     private long encodedWriteSequence;
     private long durableWriteSequence;
 
@@ -80,9 +83,13 @@ final class WriteAheadLog implements Closeable {
         for (RunStart.InheritedGroup group : start.inheritedGroups()) {
             liveRecords.addRecord(group.state(), RecordCodec.estimateSizeBytes(group.state()), group.segmentIndex());
         }
-        hasReplicas =
-                !start.inheritedGroups().isEmpty() || records.stream().anyMatch(WalRecord.Rewrite.class::isInstance);
-        DiskId.storeLocation(environment, diskId, hasReplicas);
+        start.inheritedGroups().forEach(group -> trackGroupData(group.state()));
+        records.forEach(this::trackGroupData);
+        environment.watermarkStore().storeGroupIds(groupIdsWithData);
+        environment
+                .watermarkStore()
+                .storeDiskLocation(
+                        new DiskLocation(diskId, environment.directory().getPath()));
         // The estimate of a rewrite is below its encoded size.
         long minSizeBytes = records.stream()
                 .filter(WalRecord.Rewrite.class::isInstance)
@@ -215,10 +222,21 @@ final class WriteAheadLog implements Closeable {
         tasks.executeOnWal(this::writeBatch);
     }
 
+    /** Returns the id of the group whose first log entry or checkpoint is in {@code record}, or null. */
+    private @Nullable Long trackGroupData(WalRecord record) {
+        Long groupId = switch (record) {
+            case WalRecord.Append append when !append.entries().isEmpty() -> append.groupId();
+            case WalRecord.Rewrite rewrite
+            when rewrite.checkpointOpNumber() > 0 || !rewrite.entries().isEmpty() -> rewrite.groupId();
+            default -> null;
+        };
+        return groupId != null && groupIdsWithData.add(groupId) ? groupId : null;
+    }
+
     private void writeRecord(WalRecord record, long sizeBytes) throws IOException {
-        if (!hasReplicas && !(record instanceof WalRecord.NodeRecord)) {
-            DiskId.storeLocation(environment, diskId, true);
-            hasReplicas = true;
+        Long groupId = trackGroupData(record);
+        if (groupId != null) {
+            environment.watermarkStore().addGroupId(groupId);
         }
         writer.beginRecord();
         liveRecords.addRecord(record, sizeBytes, writer.getSegmentIndex());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One process's access to a {@link SimulatedDisk}. After the process has ended, every operation throws. */
@@ -128,6 +129,22 @@ public final class Mount implements DataDirectory, WatermarkStore {
     @Override
     public void storeDiskLocation(DiskLocation location) {
         getDisk().diskLocation = location;
+    }
+
+    @Override
+    public Set<Long> readGroupIds() {
+        return Set.copyOf(getDisk().groupIdsWithData);
+    }
+
+    @Override
+    public void storeGroupIds(Set<Long> groupIds) {
+        getDisk().groupIdsWithData.clear();
+        getDisk().groupIdsWithData.addAll(groupIds);
+    }
+
+    @Override
+    public void addGroupId(long groupId) {
+        getDisk().groupIdsWithData.add(groupId);
     }
 
     @Override

@@ -38,6 +38,8 @@ public final class SimulatedDisk {
     @Nullable
     DiskLocation diskLocation;
 
+    final Set<Long> groupIdsWithData = new TreeSet<>();
+
     private @Nullable Watermark watermark;
     private @Nullable Mount mount;
     private long capacityBytes = Long.MAX_VALUE;
@@ -115,6 +117,7 @@ public final class SimulatedDisk {
         watermark = null;
         preparedWatermark = null;
         diskLocation = null;
+        groupIdsWithData.clear();
         claimIdsByRunId.clear();
         deposits = Map.of();
         unsyncedChanges.removeIf(_ -> random.nextBoolean());
