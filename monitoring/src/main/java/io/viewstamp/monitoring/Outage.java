@@ -10,14 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** Combines the remedies of the {@code groups} that do not serve into one problem, with steps in a working order. */
+/** Combines the remedies of the {@code groups} that do not serve into one problem. */
 record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
-    private static final int RECOVERED_REPLICA_COUNT = 3;
-
-    private static final String CONFIRMATION_COMMAND = "viewstamp confirm-restart";
-
     /** Selects those of {@code candidates} that should serve and do not. */
     static Outage of(ClusterStatus status, List<NamespaceStatus> candidates) {
         return new Outage(status, candidates.stream().filter(Outage::isAffected).toList());
@@ -30,7 +25,10 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
     /** Returns the unreachable members that have not been removed. */
     Set<String> getAbsentNodes() {
         Set<String> nodes = getUnreachableNodes();
-        listNodes("removed").forEach(nodes::remove);
+        status.getNodesList().stream()
+                .filter(node -> node.getState().equals("removed"))
+                .map(NodeStatus::getName)
+                .forEach(nodes::remove);
         return nodes;
     }
 
@@ -52,7 +50,8 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
         // Groups whose causes differ only in the details after the colon share one sentence.
         Set<String> causes = new HashSet<>();
         groups.stream()
-                .filter(group -> group.getRemedy().isEmpty() || needsOperator(group) || needsConfirmation(group))
+                .filter(group ->
+                        group.getRemedy().isEmpty() || needsOperator(group) || RemedyPlan.needsConfirmation(group))
                 .filter(group -> causes.add(group.getWaitingFor().split(":", 2)[0]))
                 .map(group -> "Waiting for " + group.getWaitingFor() + ".")
                 .limit(3)
@@ -64,15 +63,13 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
         if (!absentNodes.isEmpty()) {
             sentences.add("Restart or reconnect " + Problem.formatNames(List.copyOf(absentNodes)) + ".");
         }
-        List<NamespaceStatus> remedied = listRemediedGroups();
-        if (!remedied.isEmpty()) {
-            int missingCount = countMissingNodes(remedied);
+        RemedyPlan plan = RemedyPlan.create(status, groups);
+        if (!plan.commands().isEmpty()) {
             sentences.add((waiting.getUnreachableNodes().isEmpty()
                             ? "To continue, "
                             : "Only if that data is permanently lost, and not merely cut off, ")
-                    + (missingCount > 0 ? "start " + Html.formatCount(missingCount, "new node") + " and then " : "")
-                    + "run these commands in order.");
-            if (remedied.stream().anyMatch(Outage::needsForce)) {
+                    + plan.describeSteps() + ".");
+            if (groups.stream().anyMatch(RemedyPlan::needsForce)) {
                 sentences.add(
                         "Forced recovery may lose acknowledged writes, and all keys of a namespace without a surviving replica.");
             }
@@ -81,74 +78,7 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
                 true,
                 "Not serving: " + Problem.formatGroupNames(groups),
                 String.join(" ", sentences),
-                listCommands(remedied)));
-    }
-
-    /** A forced recovery needs the catalog, which is therefore first. */
-    private List<NamespaceStatus> listRemediedGroups() {
-        return Stream.concat(
-                        groups.stream().anyMatch(Outage::needsForce) ? Stream.of(status.getCatalog()) : Stream.empty(),
-                        groups.stream())
-                .filter(group -> !group.getRemedy().isEmpty())
-                .distinct()
-                .toList();
-    }
-
-    private int countMissingNodes(List<NamespaceStatus> remedied) {
-        int requiredCount = remedied.stream()
-                .filter(Outage::needsForce)
-                .mapToInt(group -> Math.min(group.getMembersCount(), RECOVERED_REPLICA_COUNT))
-                .max()
-                .orElse(0);
-        return Math.max(0, requiredCount - listNodes("alive").size());
-    }
-
-    private List<String> listCommands(List<NamespaceStatus> remedied) {
-        List<NamespaceStatus> forced =
-                remedied.stream().filter(Outage::needsForce).toList();
-        List<String> declarations = remedied.stream()
-                .filter(group -> !needsForce(group) && !needsConfirmation(group))
-                .flatMap(group -> Stream.of(group.getRemedy().split(" && ", -1)))
-                .distinct()
-                .toList();
-        // A group without a survivor is recovered only after the removal of its absent members.
-        Set<String> removedNodes = new Outage(
-                        status,
-                        forced.stream().filter(group -> !hasSurvivor(group)).toList())
-                .getAbsentNodes();
-        // Both --lost and a new catalog need a majority of the nodes that are not removed.
-        List<String> failedNodes = listNodes("dead", "suspect");
-        if ((!declarations.isEmpty() || forced.contains(status.getCatalog()))
-                && listNodes("alive", "draining").size() + countMissingNodes(remedied) <= failedNodes.size()) {
-            removedNodes.addAll(failedNodes);
-        }
-        List<String> commands = new ArrayList<>();
-        if (remedied.stream().anyMatch(Outage::needsConfirmation)) {
-            commands.add(CONFIRMATION_COMMAND);
-        }
-        removedNodes.forEach(node -> commands.add("viewstamp node remove " + node));
-        commands.addAll(declarations);
-        forced.forEach(group -> commands.add(group.getRemedy()));
-        return commands;
-    }
-
-    private List<String> listNodes(String... states) {
-        return status.getNodesList().stream()
-                .filter(node -> List.of(states).contains(node.getState()))
-                .map(NodeStatus::getName)
-                .toList();
-    }
-
-    private static boolean hasSurvivor(NamespaceStatus group) {
-        return group.getMembersList().stream().anyMatch(member -> member.getOpNumber() > 0);
-    }
-
-    private static boolean needsConfirmation(NamespaceStatus group) {
-        return group.getRemedy().equals(CONFIRMATION_COMMAND);
-    }
-
-    private static boolean needsForce(NamespaceStatus group) {
-        return group.getRemedy().startsWith("viewstamp namespace force-recover ");
+                plan.commands()));
     }
 
     /** Returns true if the return of absent members would not help. */

@@ -117,7 +117,12 @@ class ClusterPageTest {
                 .setCatalog(createMinorityGroup("_catalog", "n2", "n3"))
                 .addNamespaces(createMinorityGroup("orders", "n3", "n4"));
         String[] steps = {
-            "start 1 new node", "node remove n2", "node remove n4", "force-recover _catalog", "force-recover orders"
+            "start 2 new nodes",
+            "force-recover _catalog",
+            "node remove n2",
+            "node remove n3",
+            "node remove n4",
+            "force-recover orders"
         };
 
         assertThat(renderPage(status, ""))
@@ -130,12 +135,25 @@ class ClusterPageTest {
     }
 
     @Test
+    void nodesThatARecoveredCatalogAwaitsAreRemovedBeforeAForcedRecovery() {
+        ClusterStatus.Builder status = createCluster("alive", "dead", "dead", "dead", "alive", "alive", "alive")
+                .addNamespaces(
+                        createMinorityGroup("orders", "n3", "n4")
+                                .setWaitingFor(
+                                        "n3, n4 to return; the recovered catalog can refuse the remedy until you start or remove n2"));
+
+        assertThat(renderPage(status, ""))
+                .containsSubsequence("node remove n2", "force-recover orders")
+                .doesNotContain("new node");
+    }
+
+    @Test
     void restartIsConfirmedOnceAndWithItsConditionAndNoNodeIsRemoved() {
         ClusterStatus.Builder status = createCluster("alive", "dead", "dead");
         for (String name : List.of("orders", "loads")) {
             status.addNamespaces(createGroup(name, "n1", "normal")
                     .setServing(false)
-                    .setWaitingFor("a majority of all nodes: run the remedy only if no partition exists")
+                    .setWaitingFor("a reply from every node: run the remedy only if no partition exists")
                     .setRemedy("viewstamp confirm-restart"));
         }
 

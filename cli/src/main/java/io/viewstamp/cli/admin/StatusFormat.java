@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.cli.command.Table;
 import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.LockWaitStatus;
+import io.viewstamp.monitoring.RemedyPlan;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.LockWaitInfo;
 import io.viewstamp.protocol.LockWaits;
@@ -17,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The text and JSON forms of the cluster's status. In JSON, ids are strings, as they can exceed 53 bits. */
@@ -58,7 +60,14 @@ final class StatusFormat {
         }
         groups.stream()
                 .filter(group -> !group.getWaitingFor().isEmpty())
-                .forEach(group -> sections.add(formatProblem(group)));
+                .forEach(group ->
+                        sections.add(Text.escapeControls(group.getName() + " waits for: " + group.getWaitingFor())));
+        RemedyPlan plan = RemedyPlan.create(status, groups);
+        if (!plan.commands().isEmpty()) {
+            sections.add(Stream.concat(Stream.of("remedy: " + plan.describeSteps() + ":"), plan.commands().stream())
+                    .map(Text::escapeControls)
+                    .collect(Collectors.joining("\n  ")));
+        }
         groups.stream()
                 .filter(group -> !group.getRepairBlockedBy().isEmpty())
                 .forEach(group -> sections.add(Text.escapeControls(
@@ -154,13 +163,6 @@ final class StatusFormat {
         return table.toString();
     }
 
-    private static String formatProblem(NamespaceStatus group) {
-        String problem = Text.escapeControls(group.getName() + " waits for: " + group.getWaitingFor());
-        return group.getRemedy().isEmpty()
-                ? problem
-                : problem + "\n  remedy: " + Text.escapeControls(group.getRemedy());
-    }
-
     static void putStatus(ObjectNode result, ClusterStatus status) {
         result.put("cluster_id", status.getClusterId() == 0 ? null : formatClusterId(status))
                 .put("reporting_node", status.getReportingNode())
@@ -194,6 +196,13 @@ final class StatusFormat {
         if (status.hasCatalog()) {
             putGroup(result.putObject("catalog"), status.getCatalog());
         }
+        RemedyPlan plan = RemedyPlan.create(
+                status,
+                Stream.concat(Stream.of(status.getCatalog()), status.getNamespacesList().stream())
+                        .toList());
+        ObjectNode remedy = result.putObject("remedy_plan").put("new_node_count", plan.newNodeCount());
+        plan.outdatedNodes().forEach(remedy.putArray("outdated_nodes")::add);
+        plan.commands().forEach(remedy.putArray("commands")::add);
     }
 
     static void putGroup(ObjectNode object, NamespaceStatus group) {

@@ -83,6 +83,14 @@ public final class LocalCluster implements AutoCloseable {
         return added;
     }
 
+    /** Like {@link #addNodes}, but never runs the earlier build. */
+    public void addUpgradedNodes(int nodeCount) {
+        List<LocalNode> added =
+                Stream.generate(this::createNode).limit(nodeCount).toList();
+        added.forEach(node -> node.setUpgraded(true));
+        startNodes(added);
+    }
+
     /** Starts stopped nodes concurrently and waits until they listen. */
     public void startNodes(List<LocalNode> stoppedNodes) {
         stoppedNodes.forEach(LocalNode::launch);

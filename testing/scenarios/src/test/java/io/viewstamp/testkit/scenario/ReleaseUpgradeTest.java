@@ -49,6 +49,7 @@ class ReleaseUpgradeTest {
         assertThat(result.required("compared_shard_count").asLong()).isPositive();
         assertImportIsRefused(EarlierBuild.openDirectory(release));
         assertBackupKeepsShardSettings(EarlierBuild.openDirectory(release));
+        assertRemediesWork(EarlierBuild.openDirectory(release));
     }
 
     /** The backup is taken from the nodes of the earlier release, and restored after their upgrade. */
@@ -117,6 +118,21 @@ class ReleaseUpgradeTest {
                     .asString(StandardCharsets.UTF_8)
                     .contains("[n1, n2, n3] have a feature_level below " + FeatureLevel.SEQUENCED_IMPORTS);
             assertThat(command.waitFor()).isEqualTo(1);
+        }
+    }
+
+    /** n1 is upgraded, and the only survivor of the catalog. The only survivor of the namespace is not upgraded. */
+    private void assertRemediesWork(EarlierBuild build) throws IOException, InterruptedException {
+        ClusterOptions options = new ClusterOptions(5)
+                .setEarlierBuild(build)
+                .setHttpListener(true)
+                .setLogDirectory(Files.createDirectory(directory.resolve("remedies")));
+        try (LocalCluster cluster = LocalCluster.start(options)) {
+            PrintedRemedies remedies = new PrintedRemedies(cluster);
+            remedies.upgradeNode("n1");
+            remedies.placeGroups(List.of("n3", "n4", "n5"));
+
+            remedies.assertRecoveryAfterLoss(List.of("n2", "n3", "n4"), "n1");
         }
     }
 
