@@ -37,3 +37,8 @@ reason an evicted client id is unregistered before the next one is used.
 `BootClock` is the clock of the whole client, so sessions need no second deadline. Netty's timers stop too, which would delay
 `onReleased` and the next renewal by up to a third of the TTL; `LoopTimers` reschedules them, with one periodic check per event
 loop instead of one per client.
+
+## A pause that no clock counts
+
+*Checked by a second developer:* no fix is possible. If a hypervisor omits a pause from all of the guest's clocks, the client's next check has the same inputs as without the pause. Asking the cluster in each check does not help,
+since the pause can follow the answer. A later step of the wall clock comes after the check. Only fencing tokens protect the resource. `HiddenPauseTest` is an expected failure.

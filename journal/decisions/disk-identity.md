@@ -16,7 +16,7 @@ preliminary client connection to removed nodes. All three are deleted.
 ## Rules
 
 1. Each data directory has a random id (`DiskId`). A directory of an earlier release gets one when it is first opened.
-2. The runtime directory records the id and the path. A directory with another id, or none, is refused while that path still holds the id. So is an [old copy](../bugs/old-copy-at-another-path.md). The id is recorded only [once the directory holds a replica](../bugs/start-without-volumes.md).
+2. The runtime directory records the id and the path. A directory with another id, or none, is refused while that path still holds the id. So is an [old copy](../bugs/old-copy-at-another-path.md). A directory [without data](../bugs/empty-majority-makes-disks-old.md) is not protected.
 3. Each node gossips its id, its address and a hash of its seeds (`NodeDisks`). A disk that finds another under its name records that one as superseded.
 4. Handshakes refuse a superseded disk at any address but its successor's. Its process exits, and keeps its data.
 5. An empty node accepts a connection from an initialized cluster only if that carries the hash of its own seeds.
@@ -49,6 +49,9 @@ among its own live peers, at the old address, and never calls the successor (`Di
 
 An empty node with the name, the address *and* the seeds of a member has exactly the inputs of that member after a wipe, which must join. A node that knows of the member's removal
 says so, and is refused. One that has missed it cannot. The guarantees state this as the assumption "Distinct clusters".
+
+*Checked by a second developer:* the argument stands. The two nodes have the same disk, options and messages, and the wiped member must join without an operator. Only a further input that differs, such as a cluster name in the
+configuration, can separate them, and an operator who reuses names, addresses and seeds would reuse that too. `StaleGossipTest.emptyNodeOfANewClusterDoesNotJoinAnEarlierOneThatKnewItsSeeds` is an expected failure.
 
 A directory that was replaced while it ran 0.3.0 has no recorded id. Its first start with 0.4.0 draws one, which looks like a successor's. That was [fixed later](../bugs/directory-replaced-before-disk-ids.md).
 

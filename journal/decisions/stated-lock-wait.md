@@ -11,6 +11,10 @@ and 100 years. Six tests still showed a second holder, and two more a name that 
 No further patch can help. A backup is the same whether or not a lease of one hour was granted after it, so any inferred wait is either
 too short for that lease or too long for every cluster without one. Only the operator knows the clients.
 
+*Checked by a second developer:* a stated wait that is too short cannot be detected. The restoring cluster may have nothing but the file, which is the same with and without a later lease. For a forced recovery,
+the catalog could know a bound if each longer lease waited for a write there. But leases must work while the catalog is down, and a recovery of the catalog loses the bound.
+`LockReplacementTest.lockThatWasTakenAfterTheBackupHasOneHolderDespiteATooShortWait` is an expected failure.
+
 ## Options
 
 | Option | Verdict |

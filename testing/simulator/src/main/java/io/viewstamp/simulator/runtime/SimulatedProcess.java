@@ -11,7 +11,7 @@ public final class SimulatedProcess {
     private final Scheduler scheduler;
     private final String host;
     private final SplittableRandom random;
-    private final long clockOriginNanos;
+    private long clockOriginNanos;
     private final double clockRate;
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private boolean alive = true;
@@ -65,6 +65,11 @@ public final class SimulatedProcess {
     /** Suspends all threads. The clock keeps running, and the host still accepts connections. */
     public void pause(long durationNanos) {
         resumeNanos = Math.max(resumeNanos, scheduler.getNowNanos() + durationNanos);
+    }
+
+    /** Removes {@code durationNanos} of a pause from the clock, as a hypervisor can. */
+    public void hidePause(long durationNanos) {
+        clockOriginNanos -= (long) (durationNanos * clockRate);
     }
 
     long getResumeNanos() {

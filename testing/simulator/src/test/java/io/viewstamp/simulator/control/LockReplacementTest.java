@@ -14,6 +14,7 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +63,18 @@ class LockReplacementTest {
         } else {
             client.assertUnstated(client.activate(recovery), "orders", 0);
         }
+    }
+
+    @Test
+    @ExpectedFailure("No backup knows the TTL of a later lease, so a lock wait below it is accepted")
+    void lockThatWasTakenAfterTheBackupHasOneHolderDespiteATooShortWait() {
+        long sourceId = createNamespace();
+        BackupSource source = client.describeSource("orders", sourceId);
+        client.requireLock(sourceId, MONTH_MILLIS);
+
+        long copyId = client.activate(client.startRestore("copy", source).setLockWait(createStatement(0)));
+
+        assertThat(client.lock(copyId, 1_000).hasFailure()).isTrue();
     }
 
     @Test

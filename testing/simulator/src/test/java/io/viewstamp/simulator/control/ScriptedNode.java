@@ -57,6 +57,7 @@ public final class ScriptedNode {
     private long groupTickCount;
     private boolean checkpointDamaged;
     private boolean isExitExpected;
+    private boolean isDiskTrusted;
     private String exitMessage = "";
     private @Nullable RuntimeException restartFailure;
 
@@ -136,7 +137,7 @@ public final class ScriptedNode {
         node = new Node(
                 identity,
                 options,
-                new StorageOptions(identity.name(), false, 512, 256 * 1024, 4),
+                new StorageOptions(identity.name(), isDiskTrusted, 512, 256 * 1024, 4),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
                 budget,
@@ -338,6 +339,11 @@ public final class ScriptedNode {
         identity = identity.withLocation(zone, List.of(labels));
         kill();
         start();
+    }
+
+    /** Applies from the next start on. */
+    void trustDisk() {
+        isDiskTrusted = true;
     }
 
     public void kill() {

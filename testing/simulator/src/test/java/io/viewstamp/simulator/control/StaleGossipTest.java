@@ -11,6 +11,7 @@ import io.viewstamp.protocol.ResolveRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -192,6 +193,21 @@ class StaleGossipTest {
         cluster.addNode("n7", List.of("n7"));
 
         cluster.getNode("n8").start();
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.getStatus("n7").getClusterId()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "An empty node with the name, address and seeds of an earlier one looks like that node after a wipe")
+    void emptyNodeOfANewClusterDoesNotJoinAnEarlierOneThatKnewItsSeeds() {
+        cluster.addNode("n7", List.of("n7", "n8"));
+        cluster.addNode("n8", List.of("n1"));
+        cluster.runForMillis(10_000);
+        List.of("n7", "n8").forEach(node -> cluster.getNode(node).kill());
+
+        cluster.addNode("n7", List.of("n7", "n8"));
         cluster.runForMillis(20_000);
 
         assertThat(cluster.getStatus("n7").getClusterId()).isZero();
