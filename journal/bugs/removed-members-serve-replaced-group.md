@@ -14,3 +14,5 @@ such restart, and prove nothing, since a ping can be late.
 **Tests.** `ForcedRecoveryTest.removedMembersOfAReplacedGroupLearnOfItFromNodesThatTheyDoNotKnow` failed before, and allows 10 s. `removedMembersOfAReplacedGroupRefuseClientsBeforeAnyContact` is expected to fail.
 
 **Cost.** The cluster keeps connecting to those addresses.
+
+**Fixed later.** Restarted members [wait for every node](majority-of-nodes-serves-replaced-group.md), and that test passes.

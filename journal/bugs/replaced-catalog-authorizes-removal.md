@@ -37,3 +37,5 @@ The same command succeeds through the majority (`ForcedRecoveryTest.removalThatA
 and `replacedGroupRefusesClientsAfterAnEmptyNodeJoinsItsSide` are expected to fail.
 
 **Cost.** `RemoveNodeRequest` has one more field, and the operator needs the option in A.
+
+**Fixed later.** [No removal or join confirms a restart](majority-of-nodes-serves-replaced-group.md), and both tests pass.

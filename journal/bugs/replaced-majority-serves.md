@@ -41,3 +41,5 @@ that node was cut off during the recovery, the replaced group could add it as a 
 needs its own confirmation (`ForcedRecoveryTest.nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).
 
 **Later.** The nodes that count are [frozen at the restart](../decisions/restart-confirmation.md), and the open case is a stated assumption.
+
+**Fixed later.** Restarted members [wait for every node](majority-of-nodes-serves-replaced-group.md).

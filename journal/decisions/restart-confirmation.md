@@ -9,7 +9,7 @@ the manual even recommended that. Conversely, [nodes that had been dead for mont
 ## Rules
 
 1. At the first restart after its last confirmation, a replica durably freezes the known nodes with their [disk ids](disk-identity.md) (`ConfirmationQuorums`). Later joins, removals and restarts do not change them.
-2. A majority of them must reply with the same disks. Or else all of them must reply, each with its disk or at its address.
+2. [All of them](#a-majority-is-not-enough) must reply, each with its disk or at its address, and so must every node that has become known since. `node remove --lost` replaces a reply if a majority has replied with the same disks.
 3. A replica that was never confirmed, or has lost its state, freezes no nodes. It [adopts](#no-member-has-frozen-nodes) those of an unconfirmed member.
 4. `confirm-restart` overrides the wait. It is bound to the processes that run when it begins.
 5. The catalog's primary removes a node that has been dead for 72 hours and is a member of no group, while a majority replies (`DeadNodeRemover`).
@@ -28,16 +28,33 @@ the manual even recommended that. Conversely, [nodes that had been dead for mont
 | Any node removes dead ones | A rebuilt catalog takes a removal to mean that the node's groups are gone, and would free their names (`nodeThatARebuiltCatalogAwaitsIsNotRemoved`). |
 | Store how long a node has been dead | Needs the wall clock or a periodic write. Without it, a restart of the catalog's primary only postpones a removal, so it was not built. |
 
-## What no server can decide
+## A majority is not enough
 
 Take nodes A, B and C, where A and B are down. In one execution C dies too. In the other, C force-recovers the group on new nodes, and is then cut off. A and B restart with the same disks and
-receive the same messages, which is none from anybody else. If they serve, they are wrong in the second execution. If they wait, a cluster of three does not survive one failure across a restart.
+receive the same messages, which is none from anybody else. If they serve, they are wrong in the second execution. If they wait, they are unavailable in the first.
 
-I looked for a way out on the other side. A forced recovery could require half of the old nodes, but then a cluster of three that has lost two could never be recovered, which is the case that the command exists for.
-A lease that A and B must renew after a restart needs C again. So the guarantees state the assumption "Replaced members", and `force-recover` names the absent members.
-When the partition heals, the replaced replicas are [set aside](forced-recovery.md#set-aside-replicas), so their writes can still be exported.
+Release 0.4.0 let them serve, called the bug an assumption, and inverted its tests. That was the wrong side: the argument shows only that one must choose, and a fault may cost time but never a right answer.
+They now [wait](../bugs/majority-of-nodes-serves-replaced-group.md). Any one node can recover the catalog together with new ones, so no smaller set than all intersects every forced recovery.
 
-With three of six nodes the same two executions exist, and the answer is the other one: they wait. Half cannot suffice, because the other half can recover. That wait is stated with the cases that need an operator.
+| Option | Verdict |
+|---|---|
+| A forced recovery needs half of the old nodes | A cluster of three that has lost two could never be recovered, which is the case that the command exists for. |
+| A majority of the nodes, and all members of the group | A recovery needs no survivor (`completeGroupOnAMajorityOfTheNodesRefusesClientsAfterARecoveryWithoutASurvivor`). |
+| A majority suffices after a downtime that is shorter than any forced recovery | Not built. A recovery takes a few seconds, like the start of a node, so each would have to be slowed to about 30 s. It also needs a periodic write, a clock across reboots, and upgraded nodes on the recovering side. It would not help after a power loss, where an absent member needs the operator anyway. |
+| All frozen nodes | Nodes that joined through C while A and B were down can recover without C, which then returns without a record (`allFormerNodesRefuseClientsAfterARecoveryByNodesThatOnlyOneOfThemKnows`). |
+| **All frozen nodes, and all that are known now** | Chosen. |
+| A plain `node remove`, or one `--without-majority`, ends the wait | It says nothing about forced recoveries (`replacedMajorityRefusesClientsAfterItRemovesTheSurvivor`). |
+| `node remove --lost` does not end the wait | The remedy for a power loss with one dead member would need two commands, and scripts for 0.4.0 would stop after the first. |
+
+## What no server can decide
+
+| Case | The execution that looks the same, and must serve | Expected failure in `ReplacedMajorityTest` |
+|---|---|---|
+| C is wiped after the recovery, and the new nodes are cut off | All nodes reboot, and one has lost its disk. That is within the fault model, and needs no operator. | `replacedMajorityRefusesClientsAfterTheSurvivorIsWiped` |
+| The operator runs `confirm-restart` or `node remove --lost` on the replaced side | C is dead. Without the command, intact data would never be available again. | `replacedMajorityRefusesClientsAfterAFalseConfirmation` |
+| A and B keep running behind a partition | C is dead, and A and B must tolerate that. | `majorityThatRunsDuringAForcedRecoveryRefusesClients` |
+
+The guarantees state the first two as the assumption "Recovery record". When the partition heals, the replaced replicas are [set aside](forced-recovery.md#set-aside-replicas), so their writes can still be exported.
 
 ## Checks
 
@@ -74,5 +91,5 @@ A replica asks for the nodes from its creation on, beside its recovery. The wait
 | Item | Cost |
 |---|---|
 | The record | One WAL record at each start, and one when replicas are created, confirmed or retired: about 3 bytes for each replica, and 45 for each frozen node |
-| Availability | Empty nodes no longer end the wait, so one more situation needs a command. |
+| Availability | If all running members of the catalog restart together while any node is absent, the groups in the same state wait for that node or for `confirm-restart`. So does such a namespace while the catalog is down. With a serving catalog it waits about 0.5 s. A full restart waits for its slowest node. |
 | Removal | A scan of the member list every 5 s |

@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "confirm-restart",
-        header = "Let restarted members serve although half or more of the nodes are absent.",
+        header = "Let restarted members serve although a node is absent.",
         description = "Declares that no forced recovery has replaced a group of the reachable nodes.")
 public final class ConfirmRestartCommand extends AdminCommand {
     @Mixin
@@ -16,7 +16,10 @@ public final class ConfirmRestartCommand extends AdminCommand {
 
     @Override
     protected int run(ViewstampClient client) {
-        confirmation.require(getTerminal(), NodeCommands.PARTITION_WARNING);
+        confirmation.require(
+                getTerminal(),
+                "If a forced recovery has run since the reachable nodes stopped,"
+                        + " the replaced groups will serve stale reads and lose writes.");
         client.getAdmin().call(AdminRequest.newBuilder().setConfirmRestart(Empty.getDefaultInstance()));
         return reportDone("confirmed the replicas of the reachable nodes");
     }

@@ -15,9 +15,6 @@ import picocli.CommandLine.Parameters;
         header = "Drain and remove nodes.",
         subcommands = {NodeCommands.Drain.class, NodeCommands.Resume.class, NodeCommands.Remove.class})
 public final class NodeCommands {
-    static final String PARTITION_WARNING = "If a forced recovery has continued the cluster behind a partition,"
-            + " the replaced groups will serve stale reads and lose writes.";
-
     @Command(name = "drain", header = "Move all replicas off a node.", description = AdminCommand.LONG_TIMEOUT_NOTE)
     static final class Drain extends AdminCommand {
         @Parameters(paramLabel = "NAME", description = "The node.")
@@ -56,8 +53,7 @@ public final class NodeCommands {
 
         @Option(
                 names = "--without-majority",
-                description = "Remove a replaced node although half or more of the nodes do not reply."
-                        + " Can lose writes if they run behind a partition.")
+                description = "Remove a replaced node although half or more of the nodes do not reply.")
         boolean withoutMajority;
 
         @Mixin
@@ -69,11 +65,14 @@ public final class NodeCommands {
                 throw CommandException.ofUsage("--lost cannot be combined with --without-majority");
             }
             if (withoutMajority) {
-                confirmation.require(getTerminal(), PARTITION_WARNING);
+                confirmation.require(
+                        getTerminal(), "The nodes that do not reply must not be running behind a partition.");
             }
             if (lost) {
                 confirmation.require(
-                        getTerminal(), "Node " + name + " must never start again with its current data directory.");
+                        getTerminal(),
+                        "Node " + name + " must never start again with its current data directory,"
+                                + " and must have taken part in no forced recovery that the reachable nodes have missed.");
             }
             getLongTimeoutAdmin(client)
                     .call(AdminRequest.newBuilder()

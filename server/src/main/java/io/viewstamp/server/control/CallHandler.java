@@ -129,6 +129,7 @@ final class CallHandler {
     }
 
     private CompletableFuture<Empty> declareLost(DeclareLost request) {
+        suspensions.onNodeLost(request.getNode());
         return Futures.runAll(
                         request.getGroupsList(),
                         group -> Futures.awaitCallback(done ->

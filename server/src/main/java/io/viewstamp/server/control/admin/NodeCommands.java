@@ -42,10 +42,8 @@ final class NodeCommands {
 
     private final ControlContext context;
     private final PlacementControl placement;
-    private final RestartConfirmation restartConfirmation;
 
-    NodeCommands(ControlContext context, PlacementControl placement, RestartConfirmation restartConfirmation) {
-        this.restartConfirmation = restartConfirmation;
+    NodeCommands(ControlContext context, PlacementControl placement) {
         this.context = context;
         this.placement = placement;
     }
@@ -137,8 +135,8 @@ final class NodeCommands {
 
     /**
      * Like {@link #surveyNode}. Replaced nodes can be half of all, so for one that no group includes and no node reaches, a
-     * quorum of the catalog suffices if {@code withoutMajority} is true. A replaced catalog can have a quorum too, and such a
-     * removal confirms its groups, so only the operator can rule out a partition.
+     * quorum of the catalog suffices if {@code withoutMajority} is true. A replaced catalog can have a quorum too, so only
+     * the operator can rule out a partition.
      */
     CompletableFuture<ClusterStatusQuery> surveyForRemoval(String node, boolean withoutMajority) {
         return GossipExchange.pullState(
@@ -171,8 +169,8 @@ final class NodeCommands {
         return new ControlException(
                 FailureCode.FAILED_PRECONDITION,
                 "removing a node needs replies from a majority of the nodes, but " + absentNodes
-                        + " did not reply; if a forced recovery has continued the cluster behind a partition, this removal lets"
-                        + " replaced groups serve stale reads and lose writes; only if that is ruled out, run: viewstamp node remove "
+                        + " did not reply; they may be running on the other side of a partition;"
+                        + " only if that is ruled out, run: viewstamp node remove "
                         + node + " --without-majority");
     }
 
@@ -191,10 +189,7 @@ final class NodeCommands {
                         return setIntent(node, NodeIntent.REMOVED, binding);
                     }
                     placement.setNodeIntent(node, NodeIntent.REMOVED, binding.getIntentVersion());
-                    return restartConfirmation
-                            .createBinding()
-                            .thenCompose(restartConfirmation::confirmReplicas)
-                            .thenApply(_ -> Empty.getDefaultInstance());
+                    return GossipExchange.pushState(context).thenApply(_ -> Empty.getDefaultInstance());
                 });
     }
 
@@ -286,6 +281,10 @@ final class NodeCommands {
 
     private CompletableFuture<List<Reply>> declareLost(String node, List<GroupDescriptor> groups) {
         NavigableMap<String, DeclareLost.Builder> declarations = new TreeMap<>();
+        // The restarted replicas of any group may wait for a reply from the node.
+        context.getNodeNames().stream()
+                .filter(name -> !name.equals(node) && context.directory().isReachable(name))
+                .forEach(name -> declarations.put(name, DeclareLost.newBuilder().setNode(node)));
         for (GroupDescriptor group : groups) {
             for (String member : group.members()) {
                 if (!member.equals(node) && context.directory().isReachable(member)) {

@@ -78,7 +78,7 @@ public final class RequestHandler {
         this.listQueries = new QueryBatcher<>(context.scheduler());
         this.placementCommands = new PlacementCommands(context, placement, starter);
         this.restartConfirmation = new RestartConfirmation(context);
-        this.nodeCommands = new NodeCommands(context, placement, restartConfirmation);
+        this.nodeCommands = new NodeCommands(context, placement);
     }
 
     public void handle(Request request, Consumer<Response.Builder> responder) {

@@ -19,11 +19,12 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the replies of other nodes confirm a restarted replica. The first restart after its last confirmation
- * durably freezes the nodes that count, so no later join or removal gives the members of a replaced group a majority. A
+ * Decides when the replies of other nodes confirm a restarted replica. Any one node can run a forced recovery together with
+ * new nodes, so all must reply. The first restart after its last confirmation durably freezes them, so no later removal ends the wait. A
  * replica that has never been confirmed, or has lost its state, adopts the frozen nodes of another member. See journal/decisions/restart-confirmation.md.
  */
 final class ConfirmationQuorums {
@@ -40,6 +41,9 @@ final class ConfirmationQuorums {
 
     /** The processes whose gossip state this process has merged, by node name. */
     private final Map<String, NodeReply> repliesByNode = new HashMap<>();
+
+    /** The nodes whose data an operator has declared as permanently lost since this process started. */
+    private final Set<String> lostNodes = new TreeSet<>();
 
     /** Replies to polls before {@code firstPollNumber} do not count, since they may precede the replica and a recovery. */
     private record Quorum(List<KnownNode> nodes, long firstPollNumber) {}
@@ -98,9 +102,14 @@ final class ConfirmationQuorums {
     }
 
     void addReply(String node, long diskId, long pollNumber) {
+        lostNodes.remove(node);
         if (context.directory().findMember(node) != null) {
             repliesByNode.put(node, new NodeReply(describeNode(node, diskId), pollNumber));
         }
+    }
+
+    void addLostNode(String node) {
+        lostNodes.add(node);
     }
 
     boolean hasFrozenNodes(long groupId) {
@@ -132,14 +141,24 @@ final class ConfirmationQuorums {
         }
     }
 
-    /** Returns the frozen nodes whose reply may still confirm a replica. */
+    /** Returns the nodes whose reply may still confirm a replica. */
     Set<String> listAwaitedNodes() {
         Set<String> nodes = new TreeSet<>();
-        quorumsByGroupId.values().stream()
-                .distinct()
-                .flatMap(quorum -> quorum.nodes().stream().filter(node -> !hasRepliedWithDisk(quorum, node)))
-                .forEach(node -> nodes.add(node.getNode()));
+        quorumsByGroupId.values().stream().distinct().forEach(quorum -> nodes.addAll(listAwaitedNodes(quorum)));
         return nodes;
+    }
+
+    /**
+     * A node with another disk counts only at the old address, where it shows that the old disk is not running behind a partition.
+     * Nodes that have joined since the freeze count too, because they may have run a forced recovery by themselves.
+     */
+    private List<String> listAwaitedNodes(Quorum quorum) {
+        return Stream.concat(
+                        quorum.nodes().stream()
+                                .filter(node -> !hasRepliedWithDisk(quorum, node) && !hasRepliedAtAddress(quorum, node))
+                                .map(KnownNode::getNode),
+                        context.getNodeNames().stream().filter(node -> findReply(quorum, node) == null))
+                .toList();
     }
 
     /** Returns the unconfirmed groups for which the replies suffice. */
@@ -151,35 +170,31 @@ final class ConfirmationQuorums {
                 .toList();
     }
 
-    /**
-     * A node with another disk has forgotten any forced recovery, so it does not count toward the majority. If it has the
-     * old address, it does show that the old disk is not running behind a partition.
-     */
+    /** A loss declaration replaces a reply only on the side that has a majority of the frozen disks. */
     private boolean isReached(Quorum quorum) {
-        List<KnownNode> nodes = quorum.nodes();
-        return 2
-                                * nodes.stream()
-                                        .filter(node -> hasRepliedWithDisk(quorum, node))
-                                        .count()
-                        > nodes.size()
-                || nodes.stream()
-                        .allMatch(node -> hasRepliedWithDisk(quorum, node) || hasRepliedAtAddress(quorum, node));
+        List<String> awaitedNodes = listAwaitedNodes(quorum);
+        long diskCount = quorum.nodes().stream()
+                .filter(node -> hasRepliedWithDisk(quorum, node))
+                .count();
+        return awaitedNodes.isEmpty()
+                || (lostNodes.containsAll(awaitedNodes)
+                        && 2 * diskCount > quorum.nodes().size());
     }
 
     private boolean hasRepliedWithDisk(Quorum quorum, KnownNode expected) {
-        KnownNode reply = findReply(quorum, expected);
+        KnownNode reply = findReply(quorum, expected.getNode());
         // Release 0.3.0 neither publishes nor reports an id.
         return reply != null
                 && (reply.getDiskId() == expected.getDiskId() || reply.getDiskId() == 0 || expected.getDiskId() == 0);
     }
 
     private boolean hasRepliedAtAddress(Quorum quorum, KnownNode expected) {
-        KnownNode reply = findReply(quorum, expected);
+        KnownNode reply = findReply(quorum, expected.getNode());
         return reply != null && reply.getAddress().equals(expected.getAddress());
     }
 
-    private @Nullable KnownNode findReply(Quorum quorum, KnownNode expected) {
-        NodeReply reply = repliesByNode.get(expected.getNode());
+    private @Nullable KnownNode findReply(Quorum quorum, String node) {
+        NodeReply reply = repliesByNode.get(node);
         return reply == null || reply.pollNumber() < quorum.firstPollNumber() ? null : reply.node();
     }
 

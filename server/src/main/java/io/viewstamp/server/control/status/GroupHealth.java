@@ -119,9 +119,9 @@ public final class GroupHealth {
             default -> {
                 if (primary.getUnconfirmed()) {
                     status.setWaitingFor(
-                                    "a majority of all nodes: its members have restarted, and must learn whether a forced"
+                                    "a reply from every node: its members have restarted, and must learn whether a forced"
                                             + " recovery has replaced it; start the absent nodes or heal the network; run the remedy"
-                                            + " only if no forced recovery has continued the cluster behind a partition")
+                                            + " only if nobody has run a forced recovery since these members stopped")
                             .setRemedy(primary.getConfirmationOverdue() ? "viewstamp confirm-restart" : "");
                 } else if (!context.directory()
                         .getSuccessorIds(descriptor.groupId())

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
  * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
- * that of a {@link ConfirmationQuorums quorum of nodes}, or until the catalog or an operator has confirmed the group.
+ * that of {@link ConfirmationQuorums all nodes}, or until the catalog or an operator has confirmed the group.
  * Replication and the control plane's requests
  * to the group are not affected, but an unconfirmed replica of the catalog runs no workflow and answers no look-up.
  */
@@ -38,8 +38,8 @@ public final class GroupSuspensions {
     private static final Logger LOG = LoggerFactory.getLogger(GroupSuspensions.class);
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final long REPEAT_DELAY_MILLIS = 250;
-    /** The nodes usually reply sooner, so that a restart of the cluster adds no load to the catalog. */
-    private static final long CATALOG_DELAY_MILLIS = 2_000;
+    /** A confirmed member usually replies sooner, so that the restart of one node adds no load to the catalog. */
+    private static final long CATALOG_DELAY_MILLIS = 500;
 
     /** Running nodes, or the catalog, have replied by then. */
     private static final long OVERDUE_MILLIS = 5_000;
@@ -115,6 +115,13 @@ public final class GroupSuspensions {
                     unconfirmedGroupIds,
                     context.identity().name());
             confirmGroups(List.copyOf(unconfirmedGroupIds));
+        }
+    }
+
+    /** An operator has declared that {@code node} will never reply. The next poll applies this. */
+    public void onNodeLost(String node) {
+        if (!unconfirmedGroupIds.isEmpty()) {
+            quorums.addLostNode(node);
         }
     }
 
@@ -269,7 +276,8 @@ public final class GroupSuspensions {
         boolean isLocal = localGroupIds.contains(groupId) || retiredGroupIds.contains(groupId);
         String reason = null;
         if (unconfirmedGroupIds.contains(groupId)) {
-            reason = "node " + context.identity().name() + " has not reached a majority of the nodes since its start";
+            reason = "node " + context.identity().name()
+                    + " has not heard from every node since its start; see: viewstamp status";
         } else if (isLocal && current != null && current.groupId() > groupId) {
             reason = "namespace " + current.namespace() + " has the later group_id=" + current.groupId();
         } else if (isLocal && !context.directory().getSuccessorIds(groupId).isEmpty()) {

@@ -121,7 +121,7 @@ public final class HealthCheck {
             return local.getIsUnloaded() ? "has no memory for its state" : "is loading its state";
         }
         if (local.getUnconfirmed()) {
-            return "waits for a majority of all nodes";
+            return "waits for a reply from every node";
         }
         if (primary == null) {
             return "has no serving primary";

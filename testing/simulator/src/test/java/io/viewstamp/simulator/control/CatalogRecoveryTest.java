@@ -235,6 +235,7 @@ class CatalogRecoveryTest {
     }
 
     private void assertWriteSurvives(long groupId) {
+        cluster.run("n5", Requests.confirmRestart());
         assertThat(cluster.getStatus("n5", "orders").getGroupId()).isEqualTo(groupId);
         assertThat(cluster.getValues(groupId, "key")).containsExactly("current");
     }

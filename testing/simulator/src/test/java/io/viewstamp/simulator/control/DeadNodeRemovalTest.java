@@ -29,6 +29,7 @@ class DeadNodeRemovalTest {
         assertThat(listStates()).endsWith("alive", "removed", "removed");
 
         cluster.getNode("n4").kill();
+        cluster.runForMillis(TIMEOUT_MILLIS + 60_000);
         MEMBERS.forEach(node -> cluster.getNode(node).kill());
         MEMBERS.forEach(node -> cluster.getNode(node).start());
 

@@ -32,39 +32,13 @@ class ForcedRecoveryTest {
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2");
 
-        assertThat(cluster.getStatus("n1", "orders").getWaitingFor()).contains("a majority of all nodes");
+        assertThat(cluster.getStatus("n1", "orders").getWaitingFor()).contains("a reply from every node");
         cluster.partition();
         cluster.waitUntilHealthy("default", "orders");
         assertThat(cluster.offer(groupId, List.of("n1"), Requests.get("key"))
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
-    }
-
-    /** Two of three nodes must serve after a restart, so the guarantees assume that the operator keeps these stopped. */
-    @Test
-    void replacedMajorityOfAllNodesServesBehindAPartitionUntilItHeals() {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
-        long groupId = createNamespaceAndKillMajority(cluster);
-        List.of("n4", "n5").forEach(node -> cluster.addNode(node, List.of("n3")));
-        cluster.runForMillis(10_000);
-        List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
-
-        cluster.partition("n1", "n2");
-        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
-        cluster.runForMillis(15_000);
-        assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.put("key", "set aside"))
-                        .hasWrite())
-                .isTrue();
-
-        cluster.partition();
-        cluster.runForMillis(15_000);
-
-        assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.get("key"))
-                        .getFailure()
-                        .getCode())
-                .isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
-        assertThat(cluster.exportReplica("n3", "n1", groupId)).containsEntry("key", "set aside");
     }
 
     @ParameterizedTest
@@ -78,7 +52,7 @@ class ForcedRecoveryTest {
         if (isFormerMember) {
             cluster.run("n1", Requests.move("orders", "n1", "n2", "n3"));
         } else {
-            // As the only running member of a group, n6 polls a majority of the nodes.
+            // As the only running member of a group, n6 polls the other nodes.
             cluster.run("n1", Requests.move("default", "n5", "n6", "n7"));
             List.of("n5", "n6", "n7").forEach(node -> cluster.getNode(node).kill());
             cluster.getNode("n6").start();
@@ -345,7 +319,7 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    void removalOfReplacedNodesEndsTheWaitOfAnIncompleteGroup() {
+    void minorityRemovesReplacedNodesAndServesOnceItsRestartIsConfirmed() {
         ScriptedCluster cluster = startWithReplacedNodes(6);
         List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(15_000);
@@ -353,6 +327,7 @@ class ForcedRecoveryTest {
         cluster.runExpectingFailure("n1", Requests.remove("n3", false), FailureCode.UNAVAILABLE);
         cluster.runExpectingFailure("n1", Requests.removeWithoutMajority("n3"), FailureCode.UNAVAILABLE);
         List.of("n4", "n5", "n6").forEach(node -> cluster.run("n1", Requests.removeWithoutMajority(node)));
+        cluster.run("n1", Requests.confirmRestart());
 
         cluster.waitUntil(
                 "the group serves", () -> cluster.getStatus("n1", "default").getServing());
@@ -426,7 +401,17 @@ class ForcedRecoveryTest {
         long groupId = restartReplacedHalfBehindPartition(cluster);
 
         assertThat(cluster.runExpectingFailure("n1", Requests.remove("n6", false), FailureCode.FAILED_PRECONDITION))
-                .contains("[n4, n5, n6]", "lose writes", "--without-majority");
+                .contains("[n4, n5, n6]", "partition", "--without-majority");
+
+        assertReplacedGroupRefusesWrites(cluster, groupId);
+    }
+
+    @Test
+    void replacedGroupRefusesClientsAfterARemovalWithoutAMajority() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
+        long groupId = restartReplacedHalfBehindPartition(cluster);
+
+        cluster.run("n1", Requests.removeWithoutMajority("n6"));
 
         assertReplacedGroupRefusesWrites(cluster, groupId);
     }

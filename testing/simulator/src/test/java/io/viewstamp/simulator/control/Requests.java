@@ -92,7 +92,7 @@ public final class Requests {
         return request;
     }
 
-    static AdminRequest.Builder confirmRestart() {
+    public static AdminRequest.Builder confirmRestart() {
         return AdminRequest.newBuilder().setConfirmRestart(Empty.getDefaultInstance());
     }
 

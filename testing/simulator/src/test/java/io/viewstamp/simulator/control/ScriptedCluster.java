@@ -125,17 +125,21 @@ public final class ScriptedCluster {
 
     /**
      * Returns nodes of the previous release whose groups stay at {@code groupLevel}, because the further node
-     * {@link #ABSENT_NODE} had that level and has not been started since a full stop.
+     * {@link #ABSENT_NODE} had that level and was down during the rolling upgrades.
      */
     public static ScriptedCluster startWithGroupLevel(int nodeCount, long seed, int groupLevel) {
         ScriptedCluster cluster = startInitialized(nodeCount, seed, NodeOptions.DEFAULT.withFeatureLevel(groupLevel));
         cluster.addNode(ABSENT_NODE, List.of("n1"));
         cluster.runForMillis(2_000);
-        cluster.nodes.values().forEach(ScriptedNode::kill);
+        cluster.getNode(ABSENT_NODE).kill();
         cluster.nodes.remove(ABSENT_NODE);
-        for (ScriptedNode node : cluster.nodes.values()) {
-            node.setFeatureLevel(Math.max(groupLevel, FeatureLevel.MIN_SUPPORTED));
-            node.start();
+        for (int level = groupLevel + 1; level <= FeatureLevel.MIN_SUPPORTED; level++) {
+            for (ScriptedNode node : cluster.nodes.values()) {
+                node.kill();
+                node.setFeatureLevel(level);
+                node.start();
+                cluster.runForMillis(2_000);
+            }
         }
         cluster.runForMillis(10_000);
         return cluster;

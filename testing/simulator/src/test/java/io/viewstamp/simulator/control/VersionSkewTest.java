@@ -52,6 +52,7 @@ class VersionSkewTest {
             cluster.getNode(node).start();
         }
         cluster.runForMillis(15_000);
+        cluster.run(upgradedNodes[0], Requests.confirmRestart());
     }
 
     private void assertReplacementsAreRefused(String node, String outdatedNodes) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.disk.SimulatedDisk;
@@ -220,6 +221,8 @@ class CleanShutdownTest extends ScriptedFailureTest {
         nodes.forEach(this::waitUntilStopped);
 
         nodes.subList(0, 2).forEach(ScriptedNode::start);
+        cluster.runForMillis(5_000);
+        cluster.run("n1", Requests.confirmRestart());
         assertThat(client.getValue("key")).isEqualTo("value");
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import java.util.List;
@@ -143,8 +144,12 @@ class SequentialStopTest extends ScriptedFailureTest {
         assertThat(node.countEvents(ProtocolEvent.RESUMED_FROM_DISK)).isEqualTo(expectedCount);
     }
 
+    /** The confirmation rules out a forced recovery through the absent node. It makes no replica resume. */
     private void assertKeyIsServed() {
         cluster.runForMillis(15_000);
+        if (!nodes.stream().allMatch(ScriptedNode::isRunning)) {
+            cluster.run("n3", Requests.confirmRestart());
+        }
         CompletableFuture<?> read = client.namespace.getAsync("key");
         cluster.runForMillis(5_000);
         assertThat(read).isCompleted();
