@@ -86,6 +86,14 @@ may have collected them before the forced recovery (`nodeThatKeptRunningDoesNotC
 A replica asks for the nodes from its creation on, beside its recovery. The wait remains possible if every such poll is lost while each member in turn is wiped and recovers.
 `ForcedRecoveryTest.catalogServesOnceAllNodesRunAlthoughNoWipedMemberHasAdoptedFrozenNodes` shows it by stalling their control loops, and is an expected failure.
 
+Three more fixes were considered once all nodes had to reply, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Accept replies from all nodes in gossip, also the removed ones | Unsafe if the survivor's name was given to an empty node at another address, and never reached in a cluster that has retired a node. |
+| Nodes that are not members freeze nodes for the catalog too | Unsafe: one that kept running on the replaced side freezes them after that side's removals. |
+| Create a wiped replica only after a poll | Safe, but delays each recovery by a call, and does not cover old copies, which recover before the control plane starts. |
+
 ## Cost
 
 | Item | Cost |

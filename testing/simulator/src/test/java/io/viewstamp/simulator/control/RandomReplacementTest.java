@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Up to half of the nodes miss a forced recovery, and restart behind a partition. Random joins, removals, moves and restarts
+ * All but three of the nodes can miss a forced recovery, and restart behind a partition. Random joins, removals, moves and restarts
  * on their side must not make the replaced group serve. The properties replacement.seed and replacement.runs select the seeds.
  */
 class RandomReplacementTest {
@@ -32,7 +32,7 @@ class RandomReplacementTest {
         cluster = ScriptedCluster.startInitialized(random.nextInt(6, 9), seed);
         List<String> nodes = drawElements(
                 random, cluster.getNodeNames(), cluster.getNodeNames().size());
-        List<String> returningNodes = nodes.subList(0, random.nextInt(2, nodes.size() / 2 + 1));
+        List<String> returningNodes = nodes.subList(0, random.nextInt(2, nodes.size() - 2));
         List<String> survivors = nodes.subList(returningNodes.size(), nodes.size());
         String survivor = survivors.getFirst();
         cluster.run(survivor, Requests.move("_catalog", survivors.subList(0, 3).toArray(String[]::new)));
