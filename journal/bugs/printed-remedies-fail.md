@@ -11,4 +11,6 @@ Nodes of 0.3.0 block those, so it has them upgraded or removed.
 
 **Tests.** `PrintedRemediesTest` runs the printed steps on real clusters that have lost 2 of 3, 2 of 5 and 3 of 5 nodes, and `ReleaseUpgradeTest` during a rolling upgrade.
 
-**Limit.** A forced recovery can still refuse where the operator [must decide](../decisions/forced-recovery.md), and then names the option. There is no cost.
+**Limit.** A forced recovery can still refuse where the operator [must decide](../decisions/forced-recovery.md), and then names the option. That is usual after a survivor of 0.3.0 has been restarted for its upgrade, so the plan announces it.
+
+The list of commands also lost its scroll position at each reload, and is now shown whole. There is no cost.

@@ -69,7 +69,9 @@ public record RemedyPlan(int newNodeCount, List<String> outdatedNodes, List<Stri
             steps.add("start " + Html.formatCount(newNodeCount, "new node"));
         }
         if (!outdatedNodes.isEmpty()) {
-            steps.add("restart " + String.join(", ", outdatedNodes) + " with this release, one at a time");
+            steps.add(
+                    "restart " + String.join(", ", outdatedNodes) + " with this release, one at a time"
+                            + " (a forced recovery from a restarted survivor can need --allow-stale-survivor and --keep-uncommitted)");
         }
         steps.add("run these commands in order");
         return String.join(", then ", steps);

@@ -67,8 +67,8 @@ final class UncommittedEntries {
             lines.add("Its uncommitted entries change settings of the namespace or of a shard set.");
         }
         if (preview.getAbsentMembersCount() > 0) {
-            lines.add("Start the absent members " + String.join(", ", preview.getAbsentMembersList())
-                    + " again only one at a time, and while they can reach this cluster.");
+            lines.add("If the absent members " + String.join(", ", preview.getAbsentMembersList())
+                    + " return, start them with this release, and never run confirm-restart on them.");
         }
         return lines.stream().map(Text::escapeControls).toList();
     }

@@ -54,7 +54,11 @@ record PrintedRemedies(LocalCluster cluster) {
             List.of(nodes.split(", ", -1)).forEach(this::upgradeNode);
         }
         for (String command : commands) {
-            runCommand((command.substring("viewstamp ".length()) + " --yes").split(" ", -1));
+            // A restarted survivor needs the decisions that the steps announce.
+            boolean needsDecisions =
+                    steps.contains("--allow-stale-survivor") && command.contains("force-recover default");
+            String answers = needsDecisions ? " --yes --keep-uncommitted --allow-stale-survivor" : " --yes";
+            runCommand((command.substring("viewstamp ".length()) + answers).split(" ", -1));
         }
 
         assertThat(getNamespace().get("key").map(Entry::valueString)).contains("value");
