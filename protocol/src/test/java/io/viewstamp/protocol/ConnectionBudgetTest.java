@@ -2,10 +2,17 @@ package io.viewstamp.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.ConnectionBudget.Permit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {
     private final ConnectionBudget budget = new ConnectionBudget(new ResourceBudget("connections", "n1", 320));
+    private final List<Permit> permits = new ArrayList<>();
+    private final List<String> evictedAddresses = new ArrayList<>();
 
     @Test
     void otherHostsGetAReserveWhileOneHoldsMostConnections() {
@@ -13,19 +20,60 @@ class ConnectionBudgetTest {
         assertThat(acquireAll("/10.0.0.2", 0.9)).isEqualTo(10);
         assertThat(acquireAll("/10.0.0.3", 1)).isZero();
 
-        for (int port = 0; port < 160; port++) {
-            budget.release("/10.0.0.1:" + port);
-        }
+        permits.subList(0, 160).forEach(Permit::release);
         assertThat(acquireAll("/10.0.0.3", 0.9)).isEqualTo(288 - 170);
         assertThat(acquireAll("/10.0.0.4", 1)).isEqualTo(32);
         assertThat(budget.getTotal().getUsed()).isEqualTo(320);
     }
 
-    private int acquireAll(String host, double maxUtilization) {
-        int count = 0;
-        while (budget.tryAcquire(host + ":" + count, maxUtilization)) {
-            count++;
+    @Test
+    void evictionEndsAtEqualShares() {
+        acquireAll("/10.0.0.1", 1);
+
+        assertThat(acquireAllByEviction("/10.0.0.1")).isZero();
+        assertThat(acquireAllByEviction("/10.0.0.2")).isEqualTo(160);
+        assertThat(acquireAllByEviction("/10.0.0.1")).isZero();
+        assertThat(evictedAddresses).hasSize(160).startsWith("/10.0.0.1:319").endsWith("/10.0.0.1:160");
+
+        permits.subList(160, 320).forEach(Permit::release);
+        assertThat(budget.getTotal().getUsed()).isEqualTo(320);
+    }
+
+    @Test
+    void evictionLeavesAQuarterOfTheLimit() {
+        acquireAll("/10.0.0.1", 1);
+        for (int index = 0; index < 320; index++) {
+            budget.tryAcquireByEviction("/10.1.0." + index + ":1", () -> {});
         }
-        return count;
+        assertThat(evictedAddresses).hasSize(240);
+    }
+
+    @Test
+    void pinnedConnectionIsNotEvicted() {
+        acquireAll("/10.0.0.1", 1);
+        permits.subList(2, 320).forEach(Permit::pin);
+
+        assertThat(acquireAllByEviction("/10.0.0.2")).isEqualTo(2);
+        assertThat(evictedAddresses).containsExactly("/10.0.0.1:1", "/10.0.0.1:0");
+    }
+
+    private int acquireAll(String host, double maxUtilization) {
+        return acquireUntilRefused(
+                host, (address, closeAction) -> budget.tryAcquire(address, maxUtilization, closeAction));
+    }
+
+    private int acquireAllByEviction(String host) {
+        return acquireUntilRefused(host, budget::tryAcquireByEviction);
+    }
+
+    private int acquireUntilRefused(String host, BiFunction<String, Runnable, @Nullable Permit> tryAcquire) {
+        for (int port = 0; ; port++) {
+            String address = host + ":" + port;
+            Permit permit = tryAcquire.apply(address, () -> evictedAddresses.add(address));
+            if (permit == null) {
+                return port;
+            }
+            permits.add(permit);
+        }
     }
 }

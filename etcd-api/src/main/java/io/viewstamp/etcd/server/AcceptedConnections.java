@@ -2,6 +2,7 @@ package io.viewstamp.etcd.server;
 
 import io.grpc.Attributes;
 import io.grpc.Grpc;
+import io.grpc.ServerMethodDefinition;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -12,14 +13,18 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.call.ClientConnection;
+import io.viewstamp.etcd.call.EncodedRequest;
 import io.viewstamp.etcd.call.LoopConnections;
 import io.viewstamp.etcd.gateway.GatewayHandler;
 import io.viewstamp.etcd.grpc.GrpcConnection;
 import io.viewstamp.protocol.ConnectionBudget;
+import io.viewstamp.protocol.ConnectionBudget.Permit;
 import io.viewstamp.security.NodeSecurity;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,9 @@ final class AcceptedConnections {
 
     /** Leaves connections for the embedded clients of all nodes, without which no admitted client could be served. */
     private static final double MAX_UTILIZATION = 0.9;
+
+    /** A connection that has called one of these is not evicted, because its client could lose a lease or a lock. */
+    private static final List<String> LEASE_SERVICES = List.of("etcdserverpb.Lease/", "v3lockpb.", "v3electionpb.");
 
     /** With these, TCP ends the gateway's connection to a dead host within a minute, as gRPC's pings do. */
     private static final int KEEP_ALIVE_IDLE_SECONDS = 30;
@@ -64,41 +72,62 @@ final class AcceptedConnections {
     }
 
     private void initializeChannel(Channel channel, CallRouter router) {
-        String address = String.valueOf(channel.remoteAddress());
-        boolean isAdmitted = budget.tryAcquire(address, MAX_UTILIZATION);
-        if (isAdmitted) {
-            channel.closeFuture().addListener(_ -> budget.release(address));
-        }
         ClientConnection connection = new ClientConnection(
                 channel, currentLoopConnections.get(), security == null ? null : security.secureInboundHttp2(channel));
         channel.pipeline().addFirst(connection);
-        String refusal = isAdmitted ? null : budget.getTotal().describeRefusal();
+        Permit permit = tryAcquirePermit(connection);
+        String refusal = permit != null ? null : budget.getTotal().describeRefusal();
+        Function<String, ServerMethodDefinition<EncodedRequest, ?>> findMethod = name -> {
+            if (permit != null && LEASE_SERVICES.stream().anyMatch(name::startsWith)) {
+                permit.pin();
+            }
+            return router.getMethod(name);
+        };
         channel.pipeline()
                 .addLast(new ProtocolDetector(
-                        () -> addGrpc(connection, refusal, router), () -> addGateway(connection, refusal, router)));
-        if (!isAdmitted) {
+                        () -> addGrpc(connection, refusal, findMethod),
+                        () -> addGateway(connection, refusal, findMethod)));
+        if (permit == null) {
             addRefusedConnection(connection);
         }
     }
 
-    private void addGrpc(ClientConnection connection, @Nullable String refusal, CallRouter router) {
+    private @Nullable Permit tryAcquirePermit(ClientConnection connection) {
+        Channel channel = connection.channel;
+        String address = String.valueOf(channel.remoteAddress());
+        Runnable closeAction = () -> channel.eventLoop().execute(connection::closeChannel);
+        Permit vacant = budget.tryAcquire(address, MAX_UTILIZATION, closeAction);
+        Permit permit = vacant != null ? vacant : budget.tryAcquireByEviction(address, closeAction);
+        if (permit != null) {
+            channel.closeFuture().addListener(_ -> permit.release());
+        }
+        return permit;
+    }
+
+    private void addGrpc(
+            ClientConnection connection,
+            @Nullable String refusal,
+            Function<String, ServerMethodDefinition<EncodedRequest, ?>> findMethod) {
         grpcChannels.add(connection.channel);
         connection
                 .channel
                 .pipeline()
                 .addLast(
                         new Http2FrameScanner(connection::tryReserveHeaders),
-                        new GrpcConnection(router::getMethod, createAttributes(connection), refusal));
+                        new GrpcConnection(findMethod, createAttributes(connection), refusal));
     }
 
-    private static void addGateway(ClientConnection connection, @Nullable String refusal, CallRouter router) {
+    private static void addGateway(
+            ClientConnection connection,
+            @Nullable String refusal,
+            Function<String, ServerMethodDefinition<EncodedRequest, ?>> findMethod) {
         Channel channel = connection.channel;
         connection.markAsHttp1();
         // The NIO transport ignores these options.
         channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
         channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_INTERVAL_SECONDS);
         channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, KEEP_ALIVE_PROBE_COUNT);
-        new GatewayHandler(router::getMethod, createAttributes(connection), refusal, GrpcConnection.MAX_METADATA_BYTES)
+        new GatewayHandler(findMethod, createAttributes(connection), refusal, GrpcConnection.MAX_METADATA_BYTES)
                 .appendTo(channel.pipeline());
     }
 

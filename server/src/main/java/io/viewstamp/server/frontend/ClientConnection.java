@@ -174,6 +174,9 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
         }
         requestCount.incrementAndGet();
         updateEvictability(request);
+        if (maintainsSession(request)) {
+            channel.pinPermit();
+        }
         int weight = RequestLimit.getWeight(parsedBytes);
         switch (request.getBodyCase()) {
             case PING ->
@@ -187,6 +190,12 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
                         requestId, FailureCode.INVALID_ARGUMENT, "the request has no body that this node knows"));
             default -> dispatchToGroup(request, weight);
         }
+    }
+
+    private static boolean maintainsSession(ClientRequest request) {
+        return GroupService.hasPriority(request)
+                || (request instanceof ClientRequest.General general
+                        && general.message().getWrite().getCommand().hasOpenSession());
     }
 
     /** A connection without calls counts as a standby, unless its last request is a resolve, which calls will follow. */

@@ -2,6 +2,7 @@ package io.viewstamp.server.transport;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
@@ -27,6 +28,7 @@ public final class FramedChannel implements ConnectionHandler {
     private boolean flushRequested;
     private boolean hasDelayedFrames;
     private boolean closed;
+    private ConnectionBudget.@Nullable Permit permit;
 
     FramedChannel(Loop loop, LogThrottle logThrottle) {
         this.loop = loop;
@@ -57,6 +59,19 @@ public final class FramedChannel implements ConnectionHandler {
             loop.getEvictableChannels().add(this);
         } else {
             loop.getEvictableChannels().remove(this);
+        }
+    }
+
+    /** Releases {@code newPermit} when the channel closes. */
+    void setPermit(ConnectionBudget.Permit newPermit) {
+        permit = newPermit;
+        addCloseAction(newPermit::release);
+    }
+
+    /** Prevents the eviction of this channel for another host. */
+    public void pinPermit() {
+        if (permit != null) {
+            permit.pin();
         }
     }
 

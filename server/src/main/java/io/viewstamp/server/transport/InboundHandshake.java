@@ -96,6 +96,10 @@ final class InboundHandshake implements ChannelListener {
         } else if (!hello.hasPeer() && !tryAdmitClient()) {
             refuse(reply, transport.getSettings().clientConnections().getTotal().createRefusal());
         } else if (!hello.hasPeer()) {
+            boolean isGateway = hello.getIsGateway() && principal.isUnrestricted();
+            if (isGateway) {
+                channel.pinPermit();
+            }
             channel.send(reply);
             channel.setListener(transport
                     .getListener()
@@ -104,7 +108,7 @@ final class InboundHandshake implements ChannelListener {
                             principal,
                             reply.getClusterId(),
                             FeatureLevel.negotiate(hello.getFeatureLevel()),
-                            hello.getIsGateway() && principal.isUnrestricted()));
+                            isGateway));
         } else if (hello.getPeer().hasDeposit() || hello.getPeer().hasClaimId()) {
             channel.send(reply.toBuilder()
                     .setWitnessed(transport.getWitnessTable().handleRequest(hello.getPeer()))
@@ -155,20 +159,24 @@ final class InboundHandshake implements ChannelListener {
         }
     }
 
-    /** At the connection limit, closes an evictable channel if there is one. */
+    /** At the connection limit, closes an evictable channel if there is one, and otherwise one of the largest host. */
     private boolean tryAdmitClient() {
         Loop loop = channel.getLoop();
         ConnectionBudget connections = transport.getSettings().clientConnections();
         String address = channel.getConnection().getRemoteAddress();
-        if (!connections.tryAcquire(address, 1)) {
-            if (loop.getEvictableChannels().isEmpty()) {
-                return false;
-            }
+        Runnable closeAction = () -> loop.execute(() -> channel.closeAndNotify("evicted for another host"));
+        ConnectionBudget.Permit permit = connections.tryAcquire(address, 1, closeAction);
+        if (permit == null && !loop.getEvictableChannels().isEmpty()) {
             loop.getEvictableChannels().getFirst().closeAndNotify("evicted at the connection limit");
-            connections.acquire(address);
+            permit = connections.acquire(address, closeAction);
         }
-        channel.addCloseAction(() -> connections.release(address));
-        return true;
+        if (permit == null) {
+            permit = connections.tryAcquireByEviction(address, closeAction);
+        }
+        if (permit != null) {
+            channel.setPermit(permit);
+        }
+        return permit != null;
     }
 
     private @Nullable String findMismatch(Hello hello, HelloReply reply) {
