@@ -21,4 +21,15 @@ The file is reloaded with the CA file. A change creates a new TLS context, becau
 
 ## Cost
 
-One more file read per connection, if the option is used. Open connections are not checked again. Without a list nothing changes; the guarantees state that limit.
+One more file read per connection, if the option is used. Without a list a client trusts a revoked node until its CA leaves the CA file; the guarantees state that limit.
+
+## Open connections
+
+| Option | Result |
+|---|---|
+| Close all connections at each change of the files | Needs no second verification. But one new serial number would make every worker of a fleet repeat its handshakes within a second. |
+| Also close at the certificate's expiry | Not done. After a renewal, all connections from before it would end in the same second. |
+| **Check the stored chain after each change** | Chosen. Only the connections to the revoked node end. |
+
+Java and Go verify the chain again. Python and Node cannot run the verification outside a handshake, so they look for a revoked serial number and for a removed CA.
+Go, Python and Node poll the files' metadata, not their contents: in Python each system call can cost the event loop a wait for the interpreter lock.

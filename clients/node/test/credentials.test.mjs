@@ -26,7 +26,7 @@ test("rotated files are read again, an invalid one is logged once, and inspect h
   writeFile("revoked", "invalid\n");
   for (const content of ["second-secret\n", ""]) {
     writeFile("token", content);
-    client.pool.tls.createOptions();
+    client.pool.tls.prepareHandshake();
     assert.equal(client.pool.tls.getAccessToken(), "second-secret");
   }
   await client.close();

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -59,12 +60,40 @@ func (c *connection) run(hello *wire.Hello) {
 	pool := c.node.pool
 	if failure == nil {
 		pool.startGoroutine(c.writeFrames)
+		if stream, ok := c.stream.(*tls.Conn); ok {
+			certificates := stream.ConnectionState().PeerCertificates
+			pool.startGoroutine(func() { c.recheckCertificates(certificates) })
+		}
 		c.runIfCurrent(func() { c.node.completeHandshake(reply) })
 		failure = newFailure(wire.FailureCode_UNAVAILABLE, "the connection has failed: %v", c.readResponses())
 	} else if c.socket != nil {
 		c.socket.Close()
 	}
 	c.runIfCurrent(func() { c.node.fail(failure) })
+}
+
+// recheckCertificates closes the connection once the CA file or the revocation list rejects the node's certificates.
+func (c *connection) recheckCertificates(certificates []*x509.Certificate) {
+	ticker := time.NewTicker(trustCheckInterval)
+	defer ticker.Stop()
+	state, checkedVersion := c.node.pool.tls, 0
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		authorities, version := state.pollTrust()
+		if version == checkedVersion {
+			continue
+		}
+		checkedVersion = version
+		if err := state.verifyNode(certificates, authorities); err != nil {
+			// Calls are retried, because the node may have a new certificate by now.
+			failure := newFailure(wire.FailureCode_UNAVAILABLE, "the node's certificate is no longer trusted: %v", err)
+			c.runIfCurrent(func() { c.node.fail(failure) })
+		}
+	}
 }
 
 func (c *connection) runIfCurrent(action func()) {

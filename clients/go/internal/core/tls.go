@@ -15,10 +15,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 )
 
-const tokenFileVariable = "VIEWSTAMP_ACCESS_TOKEN_FILE"
+const (
+	tokenFileVariable = "VIEWSTAMP_ACCESS_TOKEN_FILE"
+	// trustCheckInterval is the period of each open connection's check for a changed CA file or revocation list.
+	trustCheckInterval = 500 * time.Millisecond
+)
 
 var (
 	identityPattern       = regexp.MustCompile(`^viewstamp://(node|client)/[A-Za-z0-9][\w.-]{0,252}$`)
@@ -49,6 +54,10 @@ type TLSState struct {
 	// In hexadecimal. It only grows, so that a half-written file trusts no node again.
 	revokedSerialNumbers map[string]bool
 	loggedProblem        string
+	// The metadata of the CA file and the revocation list at their last poll.
+	polledFiles [2]os.FileInfo
+	// Increases with each change of authorities or revokedSerialNumbers.
+	trustVersion int
 }
 
 // LoadTLS reads files, and fails if one is invalid. Unless tokenFile is empty, its content replaces accessToken.
@@ -79,13 +88,36 @@ func LoadTLS(files TLSFiles, accessToken, tokenFile string, logger *slog.Logger)
 func (s *TLSState) reloadFiles() (config *tls.Config, accessToken string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.readFiles()
+	return s.createConfig(), s.accessToken
+}
+
+// pollTrust returns the current CAs and trustVersion. It reads the files only if their metadata have changed.
+func (s *TLSState) pollTrust() (authorities []*x509.Certificate, trustVersion int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A failed read is repeated.
+	isChanged := s.loggedProblem != ""
+	for index, path := range []string{s.files.CAFile, s.files.RevocationListFile} {
+		if info, err := os.Stat(path); err == nil {
+			previous := s.polledFiles[index]
+			isChanged = isChanged || !os.SameFile(info, previous) || info.Size() != previous.Size() || !info.ModTime().Equal(previous.ModTime())
+			s.polledFiles[index] = info
+		}
+	}
+	if isChanged {
+		s.readFiles()
+	}
+	return s.authorities, s.trustVersion
+}
+
+func (s *TLSState) readFiles() {
 	if err := errors.Join(s.readToken(), s.readRevocationList(), s.readCertificates()); err == nil {
 		s.loggedProblem = ""
 	} else if err.Error() != s.loggedProblem {
 		s.loggedProblem = err.Error()
 		s.logger.Warn("viewstamp: a file is invalid, and its earlier contents apply", "error", err)
 	}
-	return s.createConfig(), s.accessToken
 }
 
 func (s *TLSState) createConfig() *tls.Config {
@@ -193,6 +225,9 @@ func (s *TLSState) readCertificates() error {
 			return fmt.Errorf("cannot load CertificateFile=%q with KeyFile=%q: %w", s.files.CertificateFile, s.files.KeyFile, err)
 		}
 	}
+	if !slices.EqualFunc(authorities, s.authorities, (*x509.Certificate).Equal) {
+		s.trustVersion++
+	}
 	s.authorities, s.certificate = authorities, &certificate
 	return nil
 }
@@ -214,7 +249,10 @@ func (s *TLSState) readRevocationList() error {
 		}
 		for _, digits := range numbers {
 			number, _ := new(big.Int).SetString(strings.ReplaceAll(digits, ":", ""), 16)
-			s.revokedSerialNumbers[number.Text(16)] = true
+			if key := number.Text(16); !s.revokedSerialNumbers[key] {
+				s.revokedSerialNumbers[key] = true
+				s.trustVersion++
+			}
 		}
 	}
 	return err

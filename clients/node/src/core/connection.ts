@@ -15,13 +15,14 @@ import {
 } from "../wire/wire_pb.js";
 import { FrameReader, FrameWriter } from "./frames.js";
 import type { HostResolver } from "./hosts.js";
-import type { TlsState } from "./tls.js";
+import type { TlsHandshake, TlsState } from "./tls.js";
 
 const HANDSHAKE_TIMEOUT_MS = 10_000;
 /** Applies until each of a host's several addresses has had an attempt. */
 const FIRST_ROUND_TIMEOUT_MS = 3000;
 /** Limits the write of a connection's last frames. */
 const CLOSE_TIMEOUT_MS = 100;
+const TRUST_CHECK_INTERVAL_MS = 500;
 const MAX_HELLO_REPLY_BYTES = 64 << 10;
 const MAX_RESPONSE_BYTES = 1 << 30;
 
@@ -57,21 +58,16 @@ export class Connection {
   readonly #reader = new FrameReader();
   readonly #writer = new FrameWriter();
   #handshakeTimer: NodeJS.Timeout | undefined;
+  #trustTimer: NodeJS.Timeout | undefined;
   #hasHelloReply = false;
   #isClosed = false;
 
   constructor(target: ConnectionTarget, tls: TlsState | undefined, hello: Hello, listener: ConnectionListener) {
     this.#listener = listener;
+    const handshake = tls?.prepareHandshake();
     // With TLS, this callback follows the verification of the chain. The access token must precede no check.
     const sendHello = (): void => {
-      const socket = this.#socket;
-      const serialNumber = socket instanceof TLSSocket && tls?.findRevokedSerialNumber(socket.getPeerX509Certificate());
-      if (serialNumber) {
-        this.#fail(
-          FailureCode.UNAUTHENTICATED,
-          `the node's certificate is rejected: serial=${serialNumber} is revoked`,
-        );
-      } else {
+      if (!tls || !handshake || this.#checkCertificate(tls, handshake)) {
         this.sendFrame(toBinary(HelloSchema, { ...hello, accessToken: tls?.getAccessToken() ?? "" }));
       }
     };
@@ -85,7 +81,9 @@ export class Connection {
       );
     };
     const options = { host: target.host, port: target.port, lookup, autoSelectFamily: true };
-    this.#socket = tls ? connectTls({ ...options, ...tls.createOptions() }, sendHello) : connectTcp(options, sendHello);
+    this.#socket = handshake
+      ? connectTls({ ...options, ...handshake.options }, sendHello)
+      : connectTcp(options, sendHello);
     this.#socket.setNoDelay(true);
     this.#socket.once("connect", () => this.#isClosed || listener.onAccepted());
     this.#socket.on("data", (chunk) => this.#readFrames(chunk));
@@ -110,6 +108,7 @@ export class Connection {
   close(): void {
     this.#flush();
     this.#isClosed = true;
+    clearInterval(this.#trustTimer);
     clearTimeout(this.#handshakeTimer);
     if (this.#hasHelloReply) {
       this.#socket.destroySoon();
@@ -117,6 +116,23 @@ export class Connection {
     } else {
       this.#socket.destroy();
     }
+  }
+
+  /** Returns false and fails if the node is not trusted. Otherwise repeats the check after each change of the files. */
+  #checkCertificate(tls: TlsState, handshake: TlsHandshake): boolean {
+    const leaf = (this.#socket as TLSSocket).getPeerX509Certificate();
+    const rejection = tls.findRejection(leaf, handshake);
+    if (rejection) this.#fail(FailureCode.UNAUTHENTICATED, `the node's certificate is rejected: ${rejection}`);
+    if (rejection || this.#isClosed) return false;
+    let checkedVersion = 0;
+    this.#trustTimer = setInterval(() => {
+      const version = tls.pollTrustVersion();
+      const reason = version !== checkedVersion && tls.findRejection(leaf, handshake);
+      checkedVersion = version;
+      // Calls are retried, because the node may have a new certificate by now.
+      if (reason) this.#fail(FailureCode.UNAVAILABLE, `the node's certificate is no longer trusted: ${reason}`);
+    }, TRUST_CHECK_INTERVAL_MS).unref();
+    return true;
   }
 
   #startHandshakeTimer(timeoutMs: number): void {

@@ -34,6 +34,21 @@ function parseSerialNumber(digits: string): bigint {
   return BigInt(`0x${digits.replace(/[-:]/g, "")}`);
 }
 
+function readMetadata(path: string | undefined): string {
+  try {
+    const status = path && statSync(path);
+    return status ? `${status.ino} ${status.size} ${status.ctimeMs}` : "";
+  } catch {
+    return "";
+  }
+}
+
+/** What the handshake of one connection uses. */
+export interface TlsHandshake {
+  options: ConnectionOptions;
+  authorities: X509Certificate[];
+}
+
 /** Holds the latest valid contents of a client's TLS files, and its access token. No field is visible to `inspect`. */
 export class TlsState {
   readonly #files: TlsFiles;
@@ -45,6 +60,9 @@ export class TlsState {
   #authorities: X509Certificate[] = [];
   #context: SecureContext | undefined;
   #loggedProblems: string[] = [];
+  #polledMetadata = "";
+  /** Increases with each change of the CAs or the revoked serial numbers. */
+  #trustVersion = 0;
 
   /** The content of `tokenFile` replaces `accessToken`. */
   constructor(
@@ -76,8 +94,29 @@ export class TlsState {
     return this.#accessToken;
   }
 
-  /** Reads the files again. One that is invalid, as during its rotation, keeps its earlier contents. */
-  createOptions(): ConnectionOptions {
+  prepareHandshake(): TlsHandshake {
+    this.#reloadFiles();
+    const options: ConnectionOptions = {
+      secureContext: this.#context,
+      // The default depends on an environment variable.
+      rejectUnauthorized: true,
+      checkServerIdentity: (_, certificate) => checkNodeIdentity(certificate),
+    };
+    return { options, authorities: this.#authorities };
+  }
+
+  /** Reads the files if the CA file or the revocation list has changed, or if a read has failed. */
+  pollTrustVersion(): number {
+    const metadata = [this.#files.caFile, this.#files.revocationListFile].map(readMetadata).join();
+    if (metadata !== this.#polledMetadata || this.#loggedProblems.length > 0) {
+      this.#polledMetadata = metadata;
+      this.#reloadFiles();
+    }
+    return this.#trustVersion;
+  }
+
+  /** A file that is invalid, as during its rotation, keeps its earlier contents. */
+  #reloadFiles(): void {
     const problems: string[] = [];
     for (const readFile of [
       () => this.#readToken(this.#tokenFile),
@@ -95,25 +134,22 @@ export class TlsState {
       queueMicrotask(() => this.#logWarning(`a file is invalid, and its earlier contents apply: ${problem}`));
     }
     this.#loggedProblems = problems;
-    return {
-      secureContext: this.#context,
-      // The default depends on an environment variable.
-      rejectUnauthorized: true,
-      checkServerIdentity: (_, certificate) => checkNodeIdentity(certificate),
-    };
   }
 
   /**
-   * Returns a revoked serial number of the presented certificates or of the CAs above them. Node.js does not reveal
-   * which of these it has verified. The `issuerCertificate` of `leaf` is the next presented one.
+   * Describes a presented certificate or a CA above them that is revoked, or has left the CA file since the handshake.
+   * Node.js does not reveal which of these it has verified. The `issuerCertificate` of `leaf` is the next presented one.
    */
-  findRevokedSerialNumber(leaf: X509Certificate | undefined): string | undefined {
-    if (this.#revokedSerialNumbers.size === 0) return undefined;
+  findRejection(leaf: X509Certificate | undefined, { authorities }: TlsHandshake): string | undefined {
+    const removed = authorities.filter(({ raw }) => !this.#authorities.some((current) => current.raw.equals(raw)));
+    if (this.#revokedSerialNumbers.size === 0 && removed.length === 0) return undefined;
     const chain = new Set<X509Certificate>();
     for (let certificate = leaf; certificate; certificate = certificate.issuerCertificate) chain.add(certificate);
     for (const certificate of chain) {
-      if (this.#revokedSerialNumbers.has(parseSerialNumber(certificate.serialNumber))) return certificate.serialNumber;
-      for (const authority of this.#authorities) {
+      const { serialNumber } = certificate;
+      if (this.#revokedSerialNumbers.has(parseSerialNumber(serialNumber))) return `serial=${serialNumber} is revoked`;
+      if (removed.includes(certificate)) return `the CA with serial=${serialNumber} is no longer in caFile`;
+      for (const authority of authorities) {
         if (certificate.checkIssued(authority) && certificate.verify(authority.publicKey)) chain.add(authority);
       }
     }
@@ -144,6 +180,7 @@ export class TlsState {
       const message = `cannot load certificateFile=${certificateFile} with keyFile=${keyFile}: ${getMessage(error)}`;
       throw createArgumentError(message, error);
     }
+    if (authorities.join() !== this.#authorities.join()) this.#trustVersion++;
     this.#authorities = authorities;
   }
 
@@ -157,7 +194,9 @@ export class TlsState {
       const match = REVOCATION_LINE_PATTERN.exec(entry);
       if (entry && !match) invalidLineNumber = index + 1;
       for (const digits of match?.slice(1) ?? entry.match(SERIAL_NUMBER_PATTERN) ?? []) {
-        this.#revokedSerialNumbers.add(parseSerialNumber(digits));
+        const serialNumber = parseSerialNumber(digits);
+        if (!this.#revokedSerialNumbers.has(serialNumber)) this.#trustVersion++;
+        this.#revokedSerialNumbers.add(serialNumber);
       }
     }
     if (invalidLineNumber) {

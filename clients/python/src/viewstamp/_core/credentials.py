@@ -33,6 +33,10 @@ class Credentials:
         self._tls = tls
         self._token_file = token_file
         self._logged_problems: dict[Callable[[], None], str] = {}
+        self._polled_metadata: list[tuple[int, int, int] | None] = []
+        self._authorities: list[Any] = []
+        # Increases with each change of the CAs or the revoked serial numbers.
+        self.trust_version = 0
         self._read_token()
         # A pipe can be read only once, and a second opening could block.
         if token_file and not os.path.isfile(token_file):
@@ -52,15 +56,26 @@ class Credentials:
                     _logger.warning("a file is invalid, and its earlier contents apply: %s", error)
         return self._context
 
+    def poll_files(self) -> None:
+        """Reads the files if the CA file or the revocation list has changed, or a read failed."""
+        paths = (self._tls.ca_file, self._tls.revocation_list_file)
+        metadata = [_read_metadata(path) for path in paths if path is not None]
+        if metadata != self._polled_metadata or self._logged_problems:
+            self._polled_metadata = metadata
+            self.reload_files()
+
     def check_certificate(self, connection: Any) -> None:
-        """Raises ssl.SSLError unless the ssl.SSLObject's peer is a node, and is not revoked."""
+        """Raises ssl.SSLError unless the ssl.SSLObject's peer is a node that is still trusted."""
         check_node_identity(connection.getpeercert().get("subjectAltName", []))
-        if not self.revoked_serial_numbers:
+        authorities = connection.context.get_ca_certs()
+        removed = [entry for entry in authorities if entry not in self._authorities]
+        if not self.revoked_serial_numbers and not removed:
             return
         # The public methods need Python 3.13, and return no serial numbers.
         chain = [entry.get_info() for entry in connection._sslobj.get_verified_chain()]
         presented = [entry.get_info() for entry in connection._sslobj.get_unverified_chain()]
-        authorities = connection.context.get_ca_certs()
+        if chain[-1] in removed:
+            raise ssl.SSLError(ssl.SSL_ERROR_SSL, "the certificate's CA is no longer in ca_file")
         # The verified chain ends at its first CA of the file. Those above it are found by name.
         for _ in authorities:
             issuers = [entry for entry in authorities if entry["subject"] == chain[-1]["issuer"]]
@@ -90,7 +105,10 @@ class Credentials:
             if entry and not match:
                 invalid_line_number = line_number
             for digits in match.groups() if match else _SERIAL_NUMBER.findall(entry):
-                self.revoked_serial_numbers.add(int(digits.replace(":", ""), 16))
+                serial_number = int(digits.replace(":", ""), 16)
+                if serial_number not in self.revoked_serial_numbers:
+                    self.revoked_serial_numbers.add(serial_number)
+                    self.trust_version += 1
         if invalid_line_number:
             raise InvalidArgumentError(
                 f"line {invalid_line_number} of revocation_list_file={path} "
@@ -122,6 +140,17 @@ class Credentials:
                 f"with key_file={tls.key_file}: {error}"
             ) from None
         self._context = context
+        if (authorities := context.get_ca_certs()) != self._authorities:
+            self._authorities = authorities
+            self.trust_version += 1
+
+
+def _read_metadata(path: str | os.PathLike[str]) -> tuple[int, int, int] | None:
+    try:
+        status = os.stat(path)
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_ctime_ns
 
 
 def _read_text(name: str, path: str | os.PathLike[str]) -> str:

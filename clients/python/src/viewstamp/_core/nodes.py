@@ -145,6 +145,9 @@ class Node:
         self._pool = pool
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None
+        # The TLS session of the connection, and the `trust_version` that has accepted its peer.
+        self._tls_session: ssl.SSLObject | None = None
+        self._trust_version = 0
         self._handlers: dict[int, Callable[[proto.Response], None]] = {}
         self._last_request_id = 0
         self._ping_time = 0.0
@@ -212,6 +215,7 @@ class Node:
     def close(self) -> None:
         connection, self._connection = self._connection, None
         self.is_ready = self.is_stopping = False
+        self._tls_session = None
         self._handlers.clear()
         if self._task is not None:
             self._task.cancel()
@@ -267,6 +271,7 @@ class Node:
             await asyncio.sleep(_IDLE_PING_SECONDS / 2)
             now = clock.get_time()
             self._check_liveness(now)
+            self._recheck_certificate()
             for listener in list(self._pool.listeners) if self.is_ready else []:
                 if self.get_ping_age(now) > _STREAM_PING_TIMEOUT_SECONDS:
                     listener.leave_node(self, now)
@@ -293,8 +298,10 @@ class Node:
             return
         credentials = self._pool.credentials
         if credentials is not None:
+            self._tls_session = transport.get_extra_info("ssl_object")
+            self._trust_version = credentials.trust_version
             try:
-                credentials.check_certificate(transport.get_extra_info("ssl_object"))
+                credentials.check_certificate(self._tls_session)
             except ssl.SSLError as error:
                 self._on_connection_lost(connection, error)
                 return
@@ -305,6 +312,20 @@ class Node:
             feature_level=FEATURE_LEVEL,
         )
         connection.send_frame(hello.SerializeToString())
+
+    def _recheck_certificate(self) -> None:
+        """Closes the connection once the CA file or the revocation list rejects the node."""
+        credentials = self._pool.credentials
+        if credentials is None or self._tls_session is None:
+            return
+        credentials.poll_files()
+        if credentials.trust_version != self._trust_version:
+            self._trust_version = credentials.trust_version
+            try:
+                credentials.check_certificate(self._tls_session)
+            except ssl.SSLError as error:
+                # Calls are retried, because the node may have a new certificate by now.
+                self._fail(proto.UNAVAILABLE, f"the certificate is no longer trusted: {error}")
 
     def _check_liveness(self, now: float) -> None:
         if not self.is_ready:

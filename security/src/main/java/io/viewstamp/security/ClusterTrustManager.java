@@ -65,6 +65,10 @@ final class ClusterTrustManager implements X509TrustManager {
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
+        verifyServer(chain);
+    }
+
+    void verifyServer(X509Certificate[] chain) throws CertificateException {
         Identity identity = verifyChain(chain, true);
         if (identity.kind() != Identity.Kind.NODE) {
             throw new CertificateException("the server has the certificate of " + identity + ", not of a node");

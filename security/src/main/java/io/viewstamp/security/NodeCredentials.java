@@ -10,11 +10,13 @@ import io.netty.handler.ssl.OpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 
 /** One version of a node's {@link TlsFiles}. */
 record NodeCredentials(
@@ -23,7 +25,13 @@ record NodeCredentials(
         Instant expiry,
         SslContext outboundContext,
         SslContext inboundContext,
-        SslContext inboundHttp2Context) {
+        SslContext inboundHttp2Context,
+        ClientContextFactory clientContextFactory) {
+
+    /** For the node's embedded clients. */
+    interface ClientContextFactory {
+        ClientTls.Context createContext(Set<BigInteger> revokedSerialNumbers) throws IOException;
+    }
 
     /** Refuses a certificate that other nodes with the same CA file would refuse. */
     static NodeCredentials parseContents(String nodeName, TlsFiles files, byte[][] contents) throws IOException {
@@ -48,15 +56,24 @@ record NodeCredentials(
                 trustManager,
                 chain.get(0),
                 Verifier.findExpiry(trustManager.appendIssuers(chain)),
-                ClientTls.createBuilder(trustManager, chain)
-                        .keyManager(key, chain)
-                        .applicationProtocolConfig(createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME))
-                        .build(),
+                createOutboundContext(trustManager, key, chain),
                 inbound.build(),
                 // gRPC offers only HTTP/2. A client that offers both, such as curl, needs the JSON gateway.
                 inbound.applicationProtocolConfig(
                                 createAlpnConfig(ApplicationProtocolNames.HTTP_1_1, ApplicationProtocolNames.HTTP_2))
-                        .build());
+                        .build(),
+                revoked -> {
+                    ClusterTrustManager manager = new ClusterTrustManager(files.caFile(), contents[0], revoked);
+                    return new ClientTls.Context(createOutboundContext(manager, key, chain), manager);
+                });
+    }
+
+    private static SslContext createOutboundContext(
+            ClusterTrustManager trustManager, PrivateKey key, List<X509Certificate> chain) throws IOException {
+        return ClientTls.createBuilder(trustManager, chain)
+                .keyManager(key, chain)
+                .applicationProtocolConfig(createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME))
+                .build();
     }
 
     /** The handshake also succeeds if the other end supports none of {@code protocolNames}. */

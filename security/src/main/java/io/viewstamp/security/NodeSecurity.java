@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,13 +40,16 @@ public final class NodeSecurity implements AutoCloseable {
 
     private final ReloadableFiles<NodeCredentials> credentials;
     private final ReloadableFiles<AccessPolicy> policy;
+    private final BiFunction<AccessPolicy, String, AccessPolicy> revocationParser;
     private final ClientTls clientTls;
     private final Set<TlsAuthenticator> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService checkExecutor;
     private final HandshakeScheduler handshakeScheduler;
 
     private volatile Verifier verifier;
+    private volatile ClientTls.Context clientContext;
     private volatile boolean hasListedClient;
+    private volatile BooleanSupplier isAccessFileIncomplete = () -> false;
 
     private NodeSecurity(
             String nodeName,
@@ -54,6 +58,7 @@ public final class NodeSecurity implements AutoCloseable {
             Function<String, AccessPolicy> accessFileParser,
             BiFunction<AccessPolicy, String, AccessPolicy> revocationParser)
             throws IOException {
+        this.revocationParser = revocationParser;
         credentials = new ReloadableFiles<>(
                 files.listPaths(), contents -> NodeCredentials.parseContents(nodeName, files, contents));
         policy = new ReloadableFiles<>(
@@ -61,12 +66,20 @@ public final class NodeSecurity implements AutoCloseable {
                 contents -> parseAccessFile(accessFile, accessFileParser, contents[0]),
                 (previous, contents) ->
                         revocationParser.apply(previous, new String(contents[0], StandardCharsets.UTF_8)));
-        clientTls = new ClientTls(() -> credentials.getValue().outboundContext());
+        clientContext = createClientContext();
+        clientTls = new ClientTls(() -> clientContext);
         verifier = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         checkExecutor =
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-access", true));
         handshakeScheduler =
                 new HandshakeScheduler(nodeName + "-handshake", HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
+    }
+
+    private ClientTls.Context createClientContext() throws IOException {
+        return credentials
+                .getValue()
+                .clientContextFactory()
+                .createContext(policy.getValue().revokedSerialNumbers());
     }
 
     /** A file that is being rewritten can stay empty for long, and must not end every client's sessions. */
@@ -107,6 +120,11 @@ public final class NodeSecurity implements AutoCloseable {
                 security::runChecks, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         security.checkExecutor.scheduleWithFixedDelay(security::warnOfExpiry, 0, 1, TimeUnit.HOURS);
         return security;
+    }
+
+    /** While {@code isIncomplete} returns true, only the serial numbers of the access file apply. One thread calls it. */
+    public void setIncompleteAccessFileCheck(BooleanSupplier isIncomplete) {
+        isAccessFileIncomplete = isIncomplete;
     }
 
     /** Appends the TLS handler to the pipeline of an accepted channel. */
@@ -150,17 +168,32 @@ public final class NodeSecurity implements AutoCloseable {
         return authenticator;
     }
 
+    /** A serial number is revoked by its presence, so the rest of the file cannot change its meaning. */
+    private AccessPolicy addSerialNumbers(AccessPolicy previous, byte[][] contents) {
+        AccessPolicy restricted = revocationParser.apply(previous, new String(contents[0], StandardCharsets.UTF_8));
+        return new AccessPolicy(previous.clientsByName(), previous.tokensByHash(), restricted.revokedSerialNumbers());
+    }
+
     private void runChecks() {
         X509Certificate previousCertificate = credentials.getValue().certificate();
         credentials.reloadFiles(true);
         if (!credentials.getValue().certificate().equals(previousCertificate)) {
             replaceNextPeerConnection();
         }
-        policy.reloadFiles(true);
+        if (isAccessFileIncomplete.getAsBoolean()) {
+            policy.mergeIncompleteFiles(this::addSerialNumbers);
+        } else {
+            policy.reloadFiles(true);
+        }
         Verifier loaded = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         // An unchanged instance makes the comparison in each connection trivial.
         if (!loaded.equals(verifier)) {
             verifier = loaded;
+            try {
+                clientContext = createClientContext();
+            } catch (IOException e) {
+                LOG.error("The embedded clients keep their previous TLS settings", e);
+            }
         }
         Instant now = Instant.now();
         int closedCount = 0;

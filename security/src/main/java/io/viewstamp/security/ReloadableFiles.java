@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class ReloadableFiles<T> {
     private static final Logger LOG = LoggerFactory.getLogger(ReloadableFiles.class);
     private static final int MAX_FILE_BYTES = 16 * 1024 * 1024;
+    private static final byte[][] NO_CONTENTS = {};
 
     interface Parser<T> {
         /** {@code contents} has one element per file. */
@@ -70,6 +71,24 @@ final class ReloadableFiles<T> {
                 loggedErrorMessage = problem;
                 LOG.error("Cannot reload, so the previous version stays in use: {}", problem);
             }
+        }
+    }
+
+    /**
+     * Blocks. Replaces {@link #reloadFiles} while the files are known to be incomplete.
+     *
+     * @param merger computes the value from the previous one and from the incomplete contents
+     */
+    synchronized void mergeIncompleteFiles(BiFunction<T, byte[][], T> merger) {
+        previousContents = NO_CONTENTS;
+        try {
+            T merged = merger.apply(value, readFiles(files));
+            if (!merged.equals(value)) {
+                value = merged;
+                appliedContents = NO_CONTENTS;
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Cannot read the incomplete {}", files, e);
         }
     }
 

@@ -3,6 +3,7 @@ package io.viewstamp.cli.node;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.security.AccessFile;
 import io.viewstamp.cli.security.AccessFileRevocations;
+import io.viewstamp.cli.security.FileWriterMonitor;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.security.TlsFiles;
 import java.io.IOException;
@@ -47,13 +48,12 @@ final class SecurityOptions {
                 requireFile("--tls-ca", caFile),
                 requireFile("--tls-certificate", certificateFile),
                 requireFile("--tls-key", keyFile));
+        Path file = requireFile("--access-file", accessFile);
         try {
-            return NodeSecurity.start(
-                    nodeName,
-                    files,
-                    requireFile("--access-file", accessFile),
-                    AccessFile::parsePolicy,
-                    AccessFileRevocations::applyRevocations);
+            NodeSecurity security = NodeSecurity.start(
+                    nodeName, files, file, AccessFile::parsePolicy, AccessFileRevocations::applyRevocations);
+            security.setIncompleteAccessFileCheck(new FileWriterMonitor(file, System::nanoTime)::isWriteInProgress);
+            return security;
         } catch (IOException e) {
             throw CommandException.ofUsage(CommandException.describe(e));
         }

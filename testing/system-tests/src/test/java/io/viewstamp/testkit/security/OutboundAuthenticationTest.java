@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.cli.security.AccessFile;
 import io.viewstamp.cli.security.AccessFileRevocations;
+import io.viewstamp.cli.security.Credential;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
@@ -18,12 +19,16 @@ import io.viewstamp.server.ServerOptions;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.PortAllocator;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +93,43 @@ class OutboundAuthenticationTest {
                 assertThat(readControlMessage(mock)).isNotEmpty();
             } else {
                 assertThatThrownBy(() -> readControlMessage(mock))
+                        .isInstanceOf(IOException.class)
+                        .isNotInstanceOf(SocketTimeoutException.class);
+            }
+        }
+    }
+
+    @Test
+    void embeddedClientLeavesARevokedNode() throws Exception {
+        Identity stolen = new Identity(Identity.Kind.NODE, "n2");
+        TlsFiles files = credentials.issueCertificate(new Identity(Identity.Kind.NODE, "n1"));
+        try (ServerSocket mock = startMock(true, stolen);
+                NodeSecurity security = NodeSecurity.start(
+                        "n1",
+                        files,
+                        credentials.getAccessFile(),
+                        AccessFile::parsePolicy,
+                        AccessFileRevocations::applyRevocations);
+                ViewstampClient client = ViewstampClient.builder()
+                        .endpoints("127.0.0.1:" + mock.getLocalPort())
+                        .tls(security.getClientTls())
+                        .timeout(Duration.ofMinutes(2))
+                        .build()) {
+            var _ = client.getNamespace("default").getAsync("key");
+            try (RawConnection connection = new RawConnection(mock.accept())) {
+                connection.readFrame();
+                BigInteger serialNumber = Credential.readFiles(credentials.getFiles(stolen))
+                        .certificate()
+                        .getSerialNumber();
+                Files.writeString(
+                        credentials.getAccessFile(),
+                        "revoked-serial-numbers = ['%X']\n%s".formatted(serialNumber, ClusterCredentials.ADMIN_TABLE));
+                assertThatThrownBy(connection::readFrame)
+                        .isInstanceOf(IOException.class)
+                        .isNotInstanceOf(SocketTimeoutException.class);
+            }
+            try (RawConnection connection = new RawConnection(mock.accept())) {
+                assertThatThrownBy(connection::readFrame)
                         .isInstanceOf(IOException.class)
                         .isNotInstanceOf(SocketTimeoutException.class);
             }

@@ -9,7 +9,9 @@ import io.viewstamp.cli.security.Credential;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.security.ClientTls;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.TlsFiles;
@@ -17,6 +19,7 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
 import java.io.IOException;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -91,6 +94,38 @@ class UntrustedCallerTest extends SecuredClusterFixture {
             assertThat(client.getNamespace("orders").get("absent")).isEmpty();
         } finally {
             writeAccessFile();
+        }
+    }
+
+    @Test
+    void halfWrittenAccessFileRevokesOnlyItsSerialNumbers() throws Exception {
+        TlsFiles stolen = addClient("stolen", "read = ['orders']");
+        TlsFiles removed = addClient("removed", "read = ['orders']");
+        writeAccessFile();
+        Polling.waitUntil("the new clients", TIMEOUT, () -> isAccepted(stolen) && isAccepted(removed));
+        revokeCertificate(stolen);
+        CLIENT_TABLES.removeLast();
+        try (RawConnection reader = connectAs("reader")) {
+            try (Writer writer = Files.newBufferedWriter(credentials.getAccessFile())) {
+                writer.write("revoked-serial-numbers = " + REVOKED_SERIAL_NUMBERS + "\n" + CLIENT_TABLES.getFirst());
+                writer.flush();
+                waitForRefusal(stolen);
+                assertThat(isAccepted(removed)).isTrue();
+                writer.write(String.join("", CLIENT_TABLES.subList(1, CLIENT_TABLES.size())));
+            }
+            Request.Builder ping = Request.newBuilder().setPing(Empty.getDefaultInstance());
+            waitForRefusal(removed);
+            assertThat(reader.callNode(ping).hasPing()).isTrue();
+        } finally {
+            writeAccessFile();
+        }
+    }
+
+    private static boolean isAccepted(TlsFiles files) {
+        try (RawConnection connection = connectRaw(files)) {
+            return !connection.sendHello(Hello.newBuilder()).hasFailure();
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
         }
     }
 

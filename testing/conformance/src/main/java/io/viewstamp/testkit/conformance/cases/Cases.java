@@ -14,6 +14,7 @@ public final class Cases {
             new Case("credentials", ErrorCases::checkCredentials),
             new Case("certificate-chains", context -> new TlsCases(context).checkChains()),
             new Case("credential-files", context -> new TlsCases(context).checkFiles()),
+            new Case("revoked-connections", context -> new TlsCases(context).checkOpenConnections()),
             new Case("unreachable-cluster", ErrorCases::checkUnreachableCluster),
             new Case("replaced-namespace", ErrorCases::checkReplacedNamespace),
             new Case("lost-responses", RetryCases::checkLostResponses),
