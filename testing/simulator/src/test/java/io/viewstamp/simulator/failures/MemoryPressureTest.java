@@ -1233,7 +1233,19 @@ class MemoryPressureTest extends ScriptedMemoryTest {
                             .execute(createCommand.apply(index).build()))
                     .toList()
                     .forEach(client::await);
+            // These nodes have no limit yet. Release 0.2.0 compacted a history beyond a twelfth of its heap.
+            if (kind == StateKind.EPHEMERAL_KEYS && first % 2000 == 0) {
+                compactHistory(client.await(client.namespace.getInfoAsync()).getRevision());
+            }
         }
+    }
+
+    private void compactHistory(long revision) {
+        client.await(client.namespace
+                .getRaw()
+                .execute(Command.newBuilder()
+                        .setCompact(CompactRequest.newBuilder().setRevision(revision))
+                        .build()));
     }
 
     @ParameterizedTest
@@ -1243,17 +1255,7 @@ class MemoryPressureTest extends ScriptedMemoryTest {
         String value = VALUE.substring(19_000);
         client.put("probe", value);
         fillAsEarlierRelease(kind);
-        // The nodes have had no limit so far. With these keys, their checkpoint and its history exceed the whole later
-        // heap.
-        int paddingCount = kind == StateKind.EPHEMERAL_KEYS ? 600 : 0;
-        for (int index = 0; index <= paddingCount; index++) {
-            long revision = client.put("probe", index < paddingCount ? VALUE : value);
-            client.await(client.namespace
-                    .getRaw()
-                    .execute(Command.newBuilder()
-                            .setCompact(CompactRequest.newBuilder().setRevision(revision))
-                            .build()));
-        }
+        compactHistory(client.put("probe", value));
 
         for (String name : cluster.getNodeNames()) {
             ScriptedNode node = cluster.getNode(name);
