@@ -69,7 +69,7 @@ A Java worker passed its leadership deadline to a subprocess and was killed. The
 | Wait for each later orphan or sibling in the cgroup | Needs no right, and is precise for services and containers. Elsewhere unrelated programs would cost the TTL. It is the rule without a marker. |
 | **The agent sets a marker with `prlimit`** | Chosen. Every later descendant inherits it, and nothing is sampled. |
 
-The marker is the soft `RLIMIT_RSS`, because the watchdog uses `RLIMIT_LOCKS`. At the exit, every surviving subprocess is a child of one of the worker's ancestors or below such a child, so the agent reads only the limits of those children.
+The marker is the soft `RLIMIT_RSS`, because the watchdog uses `RLIMIT_LOCKS`. At the exit, every surviving subprocess is a child of one of the worker's ancestors or of [its pid namespace's first process](../bugs/agent-misses-subprocesses-in-pods.md), or below such a child, so the agent reads only the limits of those children.
 It waits on the pidfd of a marked one, and then looks again.
 
 From SIGKILL to the agent's log of the report, in ms: medians of 6 kills, for two alternating runs on four cores at a load average of about 80 on 32.

@@ -132,7 +132,7 @@ public final class Agent implements AutoCloseable {
 
     /** Makes each proof that is otherwise complete wait for a subprocess, if one is left. Siblings share one scan. */
     private void awaitSubprocesses() {
-        Map<List<ProcessHandle>, Map<ProcessHandle, Long>> rssLimitsByAncestors = new HashMap<>();
+        Map<List<ProcessHandle>, Map<ProcessHandle, Long>> rssLimitsByAdopters = new HashMap<>();
         Map<ProcessHandle, Subprocesses> registered = new HashMap<>();
         for (Registration registration : registrations) {
             Subprocesses subprocesses = registration.subprocesses;
@@ -142,12 +142,12 @@ public final class Agent implements AutoCloseable {
             if (registered.isEmpty()) {
                 streamSubprocesses().forEach(other -> registered.put(other.getProcess(), other));
             }
-            Map<ProcessHandle, Long> rssLimits = rssLimitsByAncestors.computeIfAbsent(
-                    subprocesses.getAncestors(), ProcessFiles::readRssLimitsOfChildren);
+            Map<ProcessHandle, Long> rssLimits = rssLimitsByAdopters.computeIfAbsent(
+                    subprocesses.getAdopters(), ProcessFiles::readRssLimitsOfChildren);
             Optional<ProcessHandle> survivor = subprocesses.takeSurvivor(rssLimits, registered);
             while (survivor.isPresent() && !tryAwaitExit(registration, survivor.get())) {
                 survivor = subprocesses.takeSurvivor(
-                        ProcessFiles.readRssLimitsOfChildren(subprocesses.getAncestors()), registered);
+                        ProcessFiles.readRssLimitsOfChildren(subprocesses.getAdopters()), registered);
             }
         }
     }
@@ -268,7 +268,11 @@ public final class Agent implements AutoCloseable {
             int containerPid = verifier.findContainerPid(registration.pid, words.get(3));
             registration.containerPidfd = containerPid == 0 ? CLOSED : system.openPidfd(containerPid);
         } else {
-            registration.subprocesses = new Subprocesses(system, registration.pid, streamSubprocesses());
+            registration.subprocesses = new Subprocesses(
+                    system,
+                    registration.pid,
+                    verifier.listInitProcesses(registration.pid, words.get(3)),
+                    streamSubprocesses());
         }
         registration.phase = Phase.ACCEPTED;
         system.writeLine(registration.socket, AgentProtocol.ACCEPTED);

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Checks that the process at the other end of a socket is the one that the client describes, and not a proxy. */
@@ -70,6 +71,49 @@ final class PeerVerifier {
             LoggerFactory.getLogger(PeerVerifier.class).debug("cannot read an ancestor of pid={}", peerPid, e);
         }
         return 0;
+    }
+
+    /**
+     * Returns the first process of the client's pid namespace, which adopts its orphans. That is no ancestor of a client that
+     * has entered the namespace. The result also has the first processes of namespaces that the agent may not identify.
+     */
+    List<ProcessHandle> listInitProcesses(int peerPid, String clientNamespace) throws IOException {
+        int initPid = clientNamespace.equals(pidNamespace) ? 1 : findContainerPid(peerPid, clientNamespace);
+        List<ProcessHandle> processes = (initPid == 0 ? scanInitPids(clientNamespace) : List.of((long) initPid))
+                .stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
+        if (processes.isEmpty()) {
+            throw new IOException("the agent cannot read the first process of the client's pid namespace in /proc");
+        }
+        return processes;
+    }
+
+    private static List<Long> scanInitPids(String clientNamespace) throws IOException {
+        try (Stream<Path> entries = Files.list(Path.of("/proc"))) {
+            return entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> Character.isDigit(name.charAt(0)))
+                    .filter(pid -> mayBeInNamespace(pid, clientNamespace) && isContainerInit(pid))
+                    .map(Long::valueOf)
+                    .toList();
+        }
+    }
+
+    /** The namespace of another user's process is unreadable without CAP_SYS_PTRACE. */
+    private static boolean mayBeInNamespace(String pid, String namespace) {
+        try {
+            return AgentProtocol.readPidNamespace(pid).equals(namespace);
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    /** Returns false if the process has exited. */
+    private static boolean isContainerInit(String pid) {
+        try {
+            List<String> nestedPids = listNestedPids(pid);
+            return nestedPids.size() > 1 && nestedPids.getLast().equals("1");
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Returns the pids of {@code process} from the namespace of /proc down to its own. */

@@ -23,8 +23,8 @@ final class Subprocesses {
     private final Instant startTime;
     private final String cgroup;
 
-    /** The kernel passes each orphan to one of these processes. */
-    private final List<ProcessHandle> ancestors;
+    /** The kernel passes each orphan to one of these: an ancestor, or the first process of the pid namespace. */
+    private final List<ProcessHandle> adopters;
 
     /** A subprocess that registers too has a marker of its own. */
     private final Set<Long> markers = new HashSet<>();
@@ -36,14 +36,15 @@ final class Subprocesses {
     private boolean isMarked = true;
 
     /** Marks the process {@code pid} and its present descendants. {@code others} belong to the other registered processes. */
-    Subprocesses(SystemCalls system, int pid, Stream<Subprocesses> others) throws IOException {
+    Subprocesses(SystemCalls system, int pid, List<ProcessHandle> initProcesses, Stream<Subprocesses> others)
+            throws IOException {
         process = ProcessHandle.of(pid).orElseThrow(() -> new IOException("the agent cannot read /proc/" + pid));
         startTime = getStartTime(process);
         cgroup = ProcessFiles.readCgroup(process);
-        ancestors = Stream.iterate(
+        Stream<ProcessHandle> ancestors = Stream.iterate(
                         process.parent(), Optional::isPresent, ancestor -> ancestor.flatMap(ProcessHandle::parent))
-                .map(Optional::orElseThrow)
-                .toList();
+                .map(Optional::orElseThrow);
+        adopters = Stream.concat(ancestors, initProcesses.stream()).distinct().toList();
         awaitedProcesses.add(process);
         // A restarted agent computes the same marker.
         long marker = MIN_MARKER + ((startTime.toEpochMilli() & START_MILLIS_MASK) << PID_BITS) + pid;
@@ -51,19 +52,19 @@ final class Subprocesses {
         if (inheritedLimit >= MIN_MARKER) {
             others.filter(other -> other.markers.contains(inheritedLimit)).forEach(other -> other.markers.add(marker));
         }
-        markTree(system, process, marker);
+        markTree(system, process, inheritedLimit, marker);
     }
 
     ProcessHandle getProcess() {
         return process;
     }
 
-    List<ProcessHandle> getAncestors() {
-        return ancestors;
+    List<ProcessHandle> getAdopters() {
+        return adopters;
     }
 
     /**
-     * Returns a possible subprocess that no earlier call has returned. {@code rssLimits} has the children of the ancestors
+     * Returns a possible subprocess that no earlier call has returned. {@code rssLimits} has the children of the adopters
      * after the last exit, and {@code registered} all registered processes.
      */
     Optional<ProcessHandle> takeSurvivor(
@@ -80,18 +81,21 @@ final class Subprocesses {
     private boolean mayBeDescendant(ProcessHandle child, Map<ProcessHandle, Subprocesses> registered) {
         Subprocesses known = registered.get(child);
         return known != null
-                ? known.ancestors.contains(process)
+                ? known.adopters.contains(process)
                 : !getStartTime(child).isBefore(startTime)
                         && ProcessFiles.readCgroup(child).equals(cgroup);
     }
 
-    /** A parent is marked before its children are listed, so a concurrent fork is either listed or inherits the marker. */
-    private void markTree(SystemCalls system, ProcessHandle root, long marker) {
+    /**
+     * A parent is marked before its children are listed, so a concurrent fork is either listed or inherits the marker. A child
+     * keeps only a marker of its own: {@code formerLimit}, which it may have inherited from {@code root}, also marks other trees.
+     */
+    private void markTree(SystemCalls system, ProcessHandle root, long formerLimit, long marker) {
         markers.add(marker);
         isMarked &= system.setSoftRssLimit(Math.toIntExact(root.pid()), marker) || !root.isAlive();
         for (ProcessHandle child : ProcessTree.listChildren(root)) {
             long limit = ProcessFiles.readRssLimit(child);
-            markTree(system, child, limit >= MIN_MARKER ? limit : marker);
+            markTree(system, child, limit, limit >= MIN_MARKER && limit != formerLimit ? limit : marker);
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.testkit.cluster.AgentProcess;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +85,60 @@ class SubprocessExitTest extends AgentFixture {
         killProcess(worker);
 
         waitUntilEnded(session);
+    }
+
+    /** As in a pod with shareProcessNamespace, the process that adopts the orphans is no ancestor of the worker. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void subprocessInAnEnteredPidNamespaceDelaysTheProof(boolean isAgentSidecar) throws Exception {
+        requirePidNamespaces();
+        Process pod = startProcess(concat(NEW_PID_NAMESPACE, List.of("sh", "-c", "echo started; read line")));
+        assertThat(CommandRunner.readLine(pod)).isEqualTo("started");
+        long initPid = pod.children().findFirst().orElseThrow().pid();
+        List<String> enterPod = List.of(
+                "nsenter", "--target=" + initPid, "--user", "--preserve-credentials", "--pid", "--mount", "--wd");
+        AgentProcess agent = new AgentProcess(
+                isAgentSidecar ? enterPod : List.of(),
+                socket,
+                cluster.getEndpoints(),
+                List.of(),
+                directory.resolve("agent.log"));
+        adoptProcess(agent.getProcess().pid());
+        TestSession session = openSession();
+
+        Process worker = startProcess(concat(enterPod, buildScriptCommand(REGISTER + START_CHILD, session)));
+
+        assertThat(CommandRunner.readLine(worker)).isEqualTo("ok");
+        agent.waitForLog(" has exited; ");
+        assertThat(agent.readLog()).contains("waiting for its subprocess");
+        assertThat(isOpen(session)).isTrue();
+        ProcessHandle.of(initPid).orElseThrow().children().forEach(ProcessHandle::destroyForcibly);
+        waitUntilEnded(session);
+    }
+
+    @Test
+    void markerOfARegisteredParentDelaysNoProof() throws IOException {
+        startAgent();
+        TestSession parentSession = openSession();
+        TestSession session = openSession();
+
+        startScript(REGISTER + START_CHILD + """
+                if os.fork() == 0:
+                    connection.close()
+                    helper = subprocess.Popen(['sleep', '600'])
+                    connection = register_session(1)
+                    helper.kill()
+                    helper.wait()
+                else:
+                    input()
+                """, parentSession, session);
+
+        waitUntilEnded(session);
+        assertThat(isOpen(parentSession)).isTrue();
+    }
+
+    private static List<String> concat(List<String> prefix, List<String> command) {
+        return Stream.concat(prefix.stream(), command.stream()).toList();
     }
 
     @Test
