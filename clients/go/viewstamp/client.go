@@ -24,6 +24,8 @@ type Client struct {
 	callbackOrder callbackOrder
 	// Has one element per preparation in waitForScheduler.
 	schedulerSlots chan struct{}
+	// Has one element per running preparation that has started without waitForScheduler.
+	unpacedSlots chan struct{}
 	// nil without an agent.
 	registrar *agent.Registrar
 
@@ -47,6 +49,7 @@ func Connect(config Config) (*Client, error) {
 	client := &Client{
 		pool:           pool,
 		schedulerSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		unpacedSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
 		timeout:        cmp.Or(config.Timeout, defaultTimeout),
 		logger:         logger,
 		sessions:       map[*Session]struct{}{},

@@ -59,6 +59,7 @@ func (h *shardHolder) acquireShard(predecessors []*callbackSequence, prepared *p
 	if prepared != nil {
 		defer prepared.cancel(nil)
 		predecessors = slices.DeleteFunc(predecessors, func(other *callbackSequence) bool { return other == prepared.sequence })
+		prepared.cancelStart()
 		// A grant can precede the end of OnPrepare, whose state OnAcquired then gets.
 		err = h.waitForCallback(prepared.returned, "the rest of PreparationTimeout", prepared.getRemainingTime())
 	}

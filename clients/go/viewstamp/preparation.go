@@ -31,6 +31,8 @@ type preparation struct {
 	// Done when the preparation has ended.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// Skips OnPrepare unless it has started.
+	cancelStart context.CancelFunc
 	// Closed once OnPrepare has returned or has been skipped. isStarted is then final.
 	returned  chan struct{}
 	isStarted bool
@@ -41,16 +43,30 @@ func (m *ShardMembership) startPreparation(shard int, id int64) *preparation {
 	p := &preparation{membership: m, shard: shard, id: id, sequence: sequence, startTime: time.Now(), returned: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancelCause(m.activeCtx)
 	context.AfterFunc(p.ctx, p.finish)
-	go p.prepareShard(predecessors)
+	startCtx, cancelStart := context.WithCancel(p.ctx)
+	p.cancelStart = cancelStart
+	go p.prepareShard(startCtx, predecessors)
 	return p
 }
 
-func (p *preparation) prepareShard(predecessors []*callbackSequence) {
+func (p *preparation) prepareShard(startCtx context.Context, predecessors []*callbackSequence) {
 	defer close(p.returned)
-	if !waitForSequences(p.ctx, predecessors) || !p.membership.lease.client.waitForScheduler(p.ctx) {
+	if !waitForSequences(startCtx, predecessors) {
 		return
 	}
-	m := p.membership
+	m, client := p.membership, p.membership.lease.client
+	// One preparation per processor needs no pacing, so the application's own load cannot keep all from starting.
+	select {
+	case client.unpacedSlots <- struct{}{}:
+		defer func() { <-client.unpacedSlots }()
+	case client.schedulerSlots <- struct{}{}:
+		waitForScheduler(startCtx)
+		<-client.schedulerSlots
+	case <-startCtx.Done():
+	}
+	if startCtx.Err() != nil {
+		return
+	}
 	p.isStarted = true
 	err := m.listener.OnPrepare(p.ctx, p.shard)
 	if p.ctx.Err() != nil {
@@ -66,14 +82,8 @@ func (p *preparation) prepareShard(predecessors []*callbackSequence) {
 }
 
 // waitForScheduler slows the starts of preparations with the square of the scheduler's delay. Hundreds of them that
-// compute would otherwise delay each step of a release or a renewal by seconds. It returns false if ctx has ended.
-func (c *Client) waitForScheduler(ctx context.Context) bool {
-	select {
-	case c.schedulerSlots <- struct{}{}:
-		defer func() { <-c.schedulerSlots }()
-	case <-ctx.Done():
-		return false
-	}
+// compute would otherwise delay each step of a release or a renewal by seconds.
+func waitForScheduler(ctx context.Context) {
 	startTime := time.Now()
 	runtime.Gosched()
 	if sliceCount := time.Since(startTime) / schedulerTimeSlice; sliceCount > 0 {
@@ -82,7 +92,6 @@ func (c *Client) waitForScheduler(ctx context.Context) bool {
 		case <-ctx.Done():
 		}
 	}
-	return ctx.Err() == nil
 }
 
 // getRemainingTime returns what is left of PreparationTimeout. As in the set, each completed preparation restarts it.

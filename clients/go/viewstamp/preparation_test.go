@@ -239,3 +239,48 @@ func TestPreparationsThatComputeStartGradually(t *testing.T) {
 		t.Errorf("startedCount=%d, expected at most 30", count)
 	}
 }
+
+// fillSlots occupies all of slots until the end of the test, as preparations do in a process without a free processor.
+func fillSlots(t *testing.T, slots chan struct{}) {
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+	t.Cleanup(func() {
+		for range cap(slots) {
+			<-slots
+		}
+	})
+}
+
+func TestOnePreparationPerProcessorStartsWithoutPacing(t *testing.T) {
+	namespace := connectTo(t, Config{Endpoints: []string{"127.0.0.1:1"}})
+	fillSlots(t, namespace.client.schedulerSlots)
+	startedShards := make(chan int)
+	listener := &ShardListener{OnPrepare: func(ctx context.Context, shard int) error {
+		startedShards <- shard
+		<-ctx.Done()
+		return nil
+	}}
+	m := &ShardMembership{lease: &lease{client: namespace.client, channel: namespace.channel}, listener: listener, activeCtx: background}
+	for shard := range 2 * runtime.GOMAXPROCS(0) {
+		p := m.startPreparation(shard, 1)
+		checkEqual(t, "the started shard", receiveValue(t, startedShards), shard)
+		p.cancel(nil)
+	}
+}
+
+func TestGrantSkipsAPreparationThatWaitsForItsStart(t *testing.T) {
+	shardSet := createName()
+	owner := joinPreparingWorker(t, shardSet, ShardOptions{LeaveTimeout: time.Second})
+	owner.expectEvents(t, "acquired")
+	configureStandby(owner.ShardMembership)
+	session, events := openSession(connectToCluster(t)), make(chan string, 10)
+	fillSlots(t, session.lease.client.schedulerSlots)
+	fillSlots(t, session.lease.client.unpacedSlots)
+	joinSet(session, shardSet, 1, &ShardListener{
+		OnPrepare:  func(context.Context, int) error { events <- "prepare"; return nil },
+		OnAcquired: func(context.Context, int, FencingToken) error { events <- "acquired"; return nil },
+	}, ShardOptions{PreparationTimeout: 10 * time.Minute, LeaveTimeout: -1})
+	checkNoError(t, owner.Leave(background))
+	checkEqual(t, "the first callback", receiveValue(t, events), "acquired")
+}
