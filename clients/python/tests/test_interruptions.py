@@ -1,5 +1,6 @@
 """A signal handler raises an exception at each point of a blocking call at which one can run."""
 
+import gc
 import itertools
 import sys
 
@@ -52,3 +53,22 @@ def test_interrupted_campaign_keeps_no_grant(namespace, name):
         else:
             assert point_index > 5
             return
+
+
+def test_call_runs_no_finalizer_on_the_calling_thread(namespace, name):
+    """CPython ignores an exception that a signal handler raises in a finalizer."""
+    module_names = set()
+
+    def record_module(frame, _event, _argument):
+        module_names.add(frame.f_globals["__name__"])
+
+    gc.disable()
+    sys.setprofile(record_module)
+    try:
+        for _ in range(100):
+            namespace.get(name)
+    finally:
+        sys.setprofile(None)
+        gc.enable()
+    assert "viewstamp.blocking._runner" in module_names
+    assert "_weakrefset" not in module_names

@@ -10,6 +10,7 @@ from support import TIMEOUT_SECONDS, RecordingListener, run_program, wait_until,
 import viewstamp
 from viewstamp import LossReason
 from viewstamp._core import clock
+from viewstamp.aio._executor import LoopExecutor
 from viewstamp.blocking import _callbacks
 
 EXITING_PROGRAM = """
@@ -125,6 +126,29 @@ def test_release_overtakes_the_callbacks_that_wait_for_the_event_loop(run_test, 
         assert counts[1] - counts[0] <= 1
 
     run_test(test)
+
+
+def test_slow_iterations_of_the_event_loop_shorten_the_pause_after_a_slice(monkeypatch):
+    now, start_count = 0.0, 0
+    monkeypatch.setattr(clock, "get_time", lambda: now)
+
+    def start_shard():
+        nonlocal now, start_count
+        now += 0.006
+        start_count += 1
+
+    async def count_iterations():
+        nonlocal now
+        executor, iteration_count = LoopExecutor(), 0
+        executions = asyncio.gather(*(executor.execute_callback(start_shard) for _ in range(50)))
+        while start_count < 50:
+            now += 0.02
+            iteration_count += 1
+            await asyncio.sleep(0)
+        await executions
+        return iteration_count
+
+    assert asyncio.run(count_iterations()) <= 2 * 50
 
 
 @pytest.fixture

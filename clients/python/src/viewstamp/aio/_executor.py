@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import math
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, Protocol
 
@@ -35,21 +36,24 @@ class LoopExecutor:
     """Starts callbacks for one time slice per iteration of the event loop.
 
     Thousands of short callbacks in one iteration would delay the renewals beyond the TTL. After
-    a full slice or a release, only releases start for some iterations.
+    a full slice or a release, only releases start for some iterations. The pause after a slice
+    lasts at most as long as that slice, because the application's tasks can make iterations slow.
     """
 
     def __init__(self) -> None:
         self._callback_slots = asyncio.Semaphore(_MAX_POLLING_CALLBACK_COUNT)
         self._release_slots = asyncio.Semaphore(_MAX_POLLING_CALLBACK_COUNT)
-        self._slice_end_time: float | None = None
+        self._slice_start_time: float | None = None
         self._remaining_pause_count = 0
+        self._pause_end_time = math.inf
         self._resumed = asyncio.Event()
         self._is_expedited = False
 
     async def execute_callback(self, callback: Callback) -> None:
         async with self._callback_slots:
             while self._remaining_pause_count or not self._enter_slice():
-                self._pause_callbacks(self._remaining_pause_count or _PAUSE_ITERATION_COUNT)
+                if not self._remaining_pause_count:
+                    self._pause_callbacks(self._get_slice_seconds())
                 await self._resumed.wait()
         await call_and_await(callback)
 
@@ -69,26 +73,32 @@ class LoopExecutor:
         self._pause_callbacks()
 
     def _enter_slice(self) -> bool:
+        return self._get_slice_seconds() < _TIME_SLICE_SECONDS
+
+    def _get_slice_seconds(self) -> float:
+        """Starts a slice if none runs, and returns the time since its start."""
         now = clock.get_time()
-        if self._slice_end_time is None:
-            self._slice_end_time = now + _TIME_SLICE_SECONDS
+        if self._slice_start_time is None:
+            self._slice_start_time = now
             asyncio.get_running_loop().call_soon(self._reset_slice)
-        return now < self._slice_end_time
+        return now - self._slice_start_time
 
     def _reset_slice(self) -> None:
-        self._slice_end_time = None
+        self._slice_start_time = None
 
-    def _pause_callbacks(self, iteration_count: int = _PAUSE_ITERATION_COUNT) -> None:
+    def _pause_callbacks(self, max_seconds: float = math.inf) -> None:
         if not self._remaining_pause_count:
             self._resumed.clear()
             asyncio.get_running_loop().call_soon(self._count_iteration)
-        self._remaining_pause_count = iteration_count
+        self._remaining_pause_count = _PAUSE_ITERATION_COUNT
+        self._pause_end_time = clock.get_time() + max_seconds
 
     def _count_iteration(self) -> None:
         self._remaining_pause_count -= 1
-        if self._remaining_pause_count:
+        if self._remaining_pause_count and clock.get_time() < self._pause_end_time:
             asyncio.get_running_loop().call_soon(self._count_iteration)
         else:
+            self._remaining_pause_count = 0
             self._is_expedited = False
             self._resumed.set()
 

@@ -61,6 +61,8 @@ class LoopRunner:
             except Exception as error:
                 errors.append(error)
             finally:
+                # The task's finalizer would swallow a KeyboardInterrupt on the caller's thread.
+                tasks.clear()
                 wakeup.put(None)
 
         async def abandon_call() -> None:
