@@ -17,3 +17,4 @@ No member has the disk space for a checkpoint, so the logs fill the heap. The ba
 If one of them then fails, the quorum needs that backup, which has no memory for the entries that it missed. So not even a deletion commits, until the failed member returns or a disk has room.
 
 Stopping all writes when the first member is full would close this gap, but then one full disk would stop every group of its node. That is the more common fault, so the rule stays.
+This case was [fixed later](backup-without-room-for-deletion.md).

@@ -8,3 +8,6 @@ The simulator's extra tick released it, which made a checkpoint due. No answer o
 **Fix.** `StateResidency.isIdle` is false until the timeout has elapsed. The check of sleeping groups, which half of the simulator's processes run, is the test.
 
 I first suspected the [short ticks](../experiments/request-path-conversion.md), which had just caused a failure with the same message. This condition is older.
+
+Seed 770121464 of release 0.4.0 has this cause: its trace shows the account falling from 108,809 to 51,226 bytes in the extra tick, 1 s after the quorum was lost.
+`MemoryPressureTest.namespaceWithoutAQuorumReleasesItsUnusedAllocationWithoutAnEvent` is a scripted test.

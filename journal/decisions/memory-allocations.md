@@ -1,6 +1,7 @@
 # Logged allocations, receive windows and unloaded members
 
 This replaces the admission of [budgets.md](budgets.md) and of about fifty fixes to it. The division of the heap stays.
+[The limits of a load](load-limits.md) have changed since.
 
 ## The problem
 

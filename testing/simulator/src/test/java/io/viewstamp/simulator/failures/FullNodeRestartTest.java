@@ -139,6 +139,7 @@ class FullNodeRestartTest extends ScriptedMemoryTest {
 
         cluster.restartWithLimits(LIMITS, List.of(backup));
         stallDecodingAfterStart(backup, 2000);
+        cluster.runForMillis(500);
 
         for (int step = 0; step < 500; step++) {
             cluster.runForMillis(10);

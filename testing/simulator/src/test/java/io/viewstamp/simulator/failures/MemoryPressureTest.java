@@ -35,6 +35,7 @@ import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
+import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
@@ -739,17 +740,28 @@ class MemoryPressureTest extends ScriptedMemoryTest {
 
     @Test
     void namespaceWithoutAQuorumReleasesItsUnusedAllocationWithoutAnEvent() {
-        startCluster(LIMITS);
-        cluster.getNode(primary).skipSleepVerification();
+        cluster = ScriptedCluster.startInitialized(5, seed);
+        cluster.restartWithLimits(createLimits(16 * HEAP_BYTES), cluster.getNodeNames());
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        replaceMembers(cluster.getNodeNames());
+        connectClient();
+        // This backup still reaches its primary, so it starts no view change.
+        String backup = backups.getFirst();
+        cluster.getNode(backup).skipSleepVerification();
+        for (String other : backups.subList(1, 3)) {
+            cluster.network.blockLink(backup, other, 60 * Scheduler.SECOND);
+            cluster.network.blockLink(other, backup, 60 * Scheduler.SECOND);
+        }
+        cluster.runForMillis(8000);
         client.put("key", VALUE);
         client.await(client.namespace.compareAndSetAsync("absent", VALUE.repeat(25), 1));
-        cluster.runForMillis(200);
-        long initialBytes = getUsedBytes(primary, "memory_bytes");
+        cluster.runForMillis(500);
+        long initialBytes = getUsedBytes(backup, "memory_bytes");
 
-        backups.forEach(node -> cluster.getNode(node).kill());
-        cluster.runForMillis(3000);
+        cluster.getNode(backups.getLast()).kill();
+        cluster.runForMillis(1600);
 
-        assertThat(initialBytes - getUsedBytes(primary, "memory_bytes")).isGreaterThan(20L * VALUE.length());
+        assertThat(initialBytes - getUsedBytes(backup, "memory_bytes")).isGreaterThan(20L * VALUE.length());
     }
 
     @Test
