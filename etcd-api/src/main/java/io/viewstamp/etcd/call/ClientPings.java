@@ -3,9 +3,10 @@ package io.viewstamp.etcd.call;
 import io.grpc.Status;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
-import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.protocol.ReleaseTickets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,11 @@ final class ClientPings {
             TimeUnit.MILLISECONDS.toNanos(ReleaseTickets.MAX_LIFETIME_MILLIS) * 3 / 4;
 
     private final Channel channel;
-    private @Nullable CompletableFuture<Boolean> sentPing;
-    private @Nullable CompletableFuture<Boolean> nextPing;
+
+    // The round trips that end with each PING. The dependents of one shared future would run in reverse order.
+    private @Nullable List<CompletableFuture<Boolean>> sentPing;
+    private @Nullable List<CompletableFuture<Boolean>> nextPing;
+
     private long sentNanos;
     private long lastRoundTripNanos;
 
@@ -41,26 +45,25 @@ final class ClientPings {
         });
     }
 
-    private static void failPing(@Nullable CompletableFuture<Boolean> ping) {
+    private static void failPing(@Nullable List<CompletableFuture<Boolean>> ping) {
         if (ping != null) {
-            ping.completeExceptionally(Status.CANCELLED.asRuntimeException());
+            List.copyOf(ping).forEach(result -> result.completeExceptionally(Status.CANCELLED.asRuntimeException()));
         }
     }
 
     /** Completes once every frame that the client had sent by now has been handled, or fails after {@link Keyspace#TIMEOUT}. */
     CompletableFuture<Boolean> startRoundTrip() {
-        CompletableFuture<Boolean> ping = nextPing == null ? new CompletableFuture<>() : nextPing;
-        nextPing = ping;
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        nextPing = nextPing == null ? new ArrayList<>() : nextPing;
+        nextPing.add(result);
         if (sentPing == null) {
             sendNextPing();
         }
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
         var timer = channel.eventLoop()
                 .schedule(
                         () -> result.completeExceptionally(TIMED_OUT.asRuntimeException()),
                         Keyspace.TIMEOUT.toMillis(),
                         TimeUnit.MILLISECONDS);
-        Futures.onCompletion(ping, result::complete, result::completeExceptionally);
         var _ = result.whenComplete((_, _) -> timer.cancel(false));
         return result;
     }
@@ -81,11 +84,11 @@ final class ClientPings {
     }
 
     void onPingAcknowledged(long payload) {
-        CompletableFuture<Boolean> ping = sentPing;
+        List<CompletableFuture<Boolean>> ping = sentPing;
         if (payload == PAYLOAD && ping != null) {
             lastRoundTripNanos = System.nanoTime() - sentNanos;
             sendNextPing();
-            ping.complete(true);
+            ping.forEach(result -> result.complete(true));
         }
     }
 }

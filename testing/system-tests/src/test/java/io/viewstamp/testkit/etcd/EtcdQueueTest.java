@@ -15,12 +15,31 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lock calls and acquisitions that are repeated, cancelled or delayed. */
 class EtcdQueueTest extends EtcdClusterTest {
+    @Test
+    void pipelinedLockCallsQueueInTheirOrder() {
+        List<Etcd.LockRequest> requests =
+                Stream.generate(this::createLockRequest).limit(50).toList();
+
+        requests.forEach(request -> client.startCall(EtcdMethods.LOCK, request, 1));
+        Polling.waitUntil(
+                "a key for each call",
+                EtcdClient.TIMEOUT,
+                () -> keys.list("lock/").entries().size() == requests.size());
+
+        assertThat(requests)
+                .map(request -> keys.get("lock/" + Long.toHexString(request.getLease()))
+                        .orElseThrow()
+                        .createRevision())
+                .isSorted();
+    }
+
     @Test
     void repeatedLockCallsThatEndTogetherLeaveNoKeys() {
         Etcd.LockRequest holder = createLockRequest();
