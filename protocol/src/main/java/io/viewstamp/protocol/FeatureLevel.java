@@ -150,6 +150,9 @@ public final class FeatureLevel {
     /** An import can be a numbered sequence of changes, with deletions and sessions. */
     public static final int SEQUENCED_IMPORTS = 5;
 
+    /** A put that keeps its session may use the memory reserve, and large results are displaced first. */
+    public static final int REVISED_RESERVE = 5;
+
     /** The namespace assigns no session id that a client has chosen before. */
     public static final int UNIQUE_SESSION_IDS = 5;
 

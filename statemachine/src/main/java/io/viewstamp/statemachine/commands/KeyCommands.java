@@ -149,7 +149,7 @@ final class KeyCommands implements CommandHandler {
     private static boolean hasEphemeralPut(Command command, NamespaceState state) {
         return containsPut(
                 command,
-                state.hasFeatureLevel(AllocationLimit.REVISED_RESERVE_LEVEL)
+                state.hasFeatureLevel(FeatureLevel.REVISED_RESERVE)
                         ? new GrowthEstimator(state)::isEphemeralPut
                         : put -> put.getSessionId() != 0);
     }

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.namespace;
 
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.format.Allocation;
 
@@ -11,9 +12,6 @@ import io.viewstamp.statemachine.format.Allocation;
  * next attempt unless a member is full. See journal/decisions/memory-allocations.md.
  */
 public final class AllocationLimit {
-    /** From this feature level on, a put that keeps its session may use the reserve, and large results are displaced first. */
-    public static final int REVISED_RESERVE_LEVEL = 5;
-
     /** Applies until the first allocation entry. */
     public static final Allocation UNLIMITED = Allocation.newBuilder()
             .setStateBytes(Long.MAX_VALUE)
@@ -108,7 +106,8 @@ public final class AllocationLimit {
 
     /** As {@link #displaceClients}, for a new result. */
     public void displaceResults(long addedBytes) {
-        boolean prefersLargeResults = allocation.getIsExhausted() && state.hasFeatureLevel(REVISED_RESERVE_LEVEL);
+        boolean prefersLargeResults =
+                allocation.getIsExhausted() && state.hasFeatureLevel(FeatureLevel.REVISED_RESERVE);
         displaceClients(addedBytes
                 - (prefersLargeResults ? state.clients.freeLargeResults(Math.min(addedBytes, getExcessBytes())) : 0));
     }
