@@ -54,3 +54,38 @@ Ten runs, five per language, then passed while either all processes or only the 
 
 `large-responses` failed once for Python, with the last key missing. The case deleted that key while its proxy held the first page. A client that then repeats the late request may get a first page from
 after the deletion, which is a right answer. That cause is inferred from the code, as the run kept no trace. The case now deletes the key during the second page, when the client has chosen its revision.
+
+## The TLS matrix
+
+An independent tester ran 26 combinations of certificates and files against each client.
+
+| Combinations | Case |
+|---|---|
+| A valid node, with and without an intermediate; an intermediate as the CA; another CA; self-signed; a client's certificate, or one that a client has signed; two names; only the usage for clients | `certificate-chains` |
+| An expired certificate, intermediate or root; a revoked node; a revoked intermediate that is presented, follows an expired one, or is in the CA file; TLS 1.2; a server without TLS | `certificate-chains` |
+| A byte order mark before the only, first or second CA; a list from Windows, with a Latin-1 comment, or invalid at the start | `credential-files` |
+| A token without TLS | None: an adapter always has a CA file, and nothing is sent. The argument tests of Go, Python and Node and `SecurityCommandsTest` check the refusal. |
+
+## Bugs of one client, and the other three
+
+These are the entries under "Clients" in the index of bugs. The entries about shard sets and watches in its other sections have not been compared yet.
+
+| Bug | For all four clients |
+|---|---|
+| `invalid-writes-stall-pipeline`, `denied-write-consumes-number` | `refused-writes`, added for this table. Both fixes were the node's, and the second also needs an eviction, which the case lacks. |
+| `first-write-waits-for-reads` | `read-backlog`, added |
+| `campaign-never-completes` | `cancelled-campaigns`, added, and `refused-grant-stream`. The case has fewer campaigns than overflowed Java's stack. The reopening of an idle stream takes 60 s, and has only Java's test. |
+| `resignation-confirmed-by-failed-close` | `unconfirmed-close` |
+| `python-calls-move-for-ever` | `slow-responses` |
+| `evicted-client-unknown-outcome` | `evicted-client`, in part: it must accept an unknown outcome after a stall. Java, Go and Python test the inference with scripted nodes. |
+| `callbacks-overlap-across-sessions` | `shard-lifecycle` |
+| `checked-exception-stops-callbacks` | `shard-callback-failures` has failing callbacks. Checked exceptions exist only in Java. |
+| `python-router-keeps-stale-table` | Not applicable: an adapter reports a stream's events, and the bug was in Python's attribute `current`. |
+| `events-after-watch-close` | No case: an adapter's output does not show whether an event started before the close returned. |
+| `blocked-callbacks`, `close-inside-callback`, `serial-callbacks-overlap`, `python-callbacks-delay-renewals`, `python-leave-misses-renewals` | No case: an adapter's callbacks cannot compute, call the client or be serial, and two of these depend on CPU time. Each language needs its own tests. |
+| `close-waits-forever`, `futures-start-thousands-of-threads`, `futures-wait-behind-io`, `io-stall-starts-future-threads`, `interrupt-reaches-later-callbacks`, `shutdown-leaves-watch-listener-blocked` | Not applicable: Java's class loaders, executors and interrupts |
+| `python-close-in-signal-handler` | Not applicable: only Python runs a handler within an interrupted call. |
+| `dead-endpoint-hides-refusal`, `outdated-client-skips-lock-wait`, `raw-command-ignores-view` | Not applicable: only Java has administration and raw commands. |
+| `start-after-leaves-range` | Not applicable: only Java's ranges have a cursor. |
+| `unpaired-surrogate-in-key`, `unpaired-surrogate-in-name` | Not applicable: the adapter protocol is UTF-8, which cannot carry one. Python and Node test a key with one. |
+| `discarded-result-hangs-client` | Not applicable: the node's bug |

@@ -35,6 +35,7 @@ import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.protocol.SetLockWaitRequest;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -179,6 +180,37 @@ class AuthorizationTest extends SecuredClusterFixture {
                             .getEnded())
                     .isTrue();
             assertFailure(() -> secrets.get("key"), FailureCode.PERMISSION_DENIED, "no read right");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("an agent presents only a name and a group id, and needs a refusal if they do not belong together")
+    void resolveWithoutARightDoesNotConfirmAName() throws Exception {
+        try (RawConnection raw = connectAs("reader")) {
+            Request.Builder resolve = Request.newBuilder();
+            resolve.getResolveBuilder().setNamespace("absent").setKnownGroupId(secretsGroupId);
+            Response.BodyCase wrongGuess = raw.callNode(resolve).getBodyCase();
+            resolve.getResolveBuilder().setNamespace("secrets");
+
+            assertThat(raw.callNode(resolve).getBodyCase()).isEqualTo(wrongGuess);
+        }
+    }
+
+    /** A worker of another cluster can register such a session with the same agent. */
+    @Test
+    void reportWithTheGroupIdOfAnotherNamespaceDoesNotMisrouteLaterReports() throws Exception {
+        try (ViewstampClient agent = openClient("owner")) {
+            Namespace orders = agent.getNamespace("orders");
+            Request.Builder report = Request.newBuilder();
+            report.getReportExitBuilder().setNamespace("orders").setGroupId(secretsGroupId);
+            orders.getRaw()
+                    .call(report.build())
+                    .exceptionally(_ -> Response.getDefaultInstance())
+                    .join();
+
+            report.getReportExitBuilder().setGroupId(ordersGroupId);
+            assertThat(orders.getRaw().call(report.build()).join().hasReportExit())
+                    .isTrue();
         }
     }
 
