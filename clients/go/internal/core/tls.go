@@ -29,6 +29,7 @@ var (
 	identityPattern       = regexp.MustCompile(`^viewstamp://(node|client)/[A-Za-z0-9][\w.-]{0,252}$`)
 	secretPattern         = regexp.MustCompile(`-----BEGIN|^\s*viewstamp_[\w-]{43}\s*$`)
 	revocationLinePattern = regexp.MustCompile(`^(?:serial=)?([[:xdigit:]][[:xdigit:]:]*)$`)
+	lineEndPattern        = regexp.MustCompile(`\r\n?|\n`)
 	// What an invalid line probably means to revoke.
 	serialNumberPattern = regexp.MustCompile(`[[:xdigit:]][[:xdigit:]:]{7,}`)
 )
@@ -238,7 +239,7 @@ func (s *TLSState) readRevocationList() error {
 		return nil
 	}
 	content, err := readFile("RevocationListFile", s.files.RevocationListFile)
-	for index, line := range strings.Split(string(content), "\n") {
+	for index, line := range lineEndPattern.Split(string(content), -1) {
 		line, _, _ = strings.Cut(line, "#")
 		line = strings.TrimSpace(line)
 		numbers := serialNumberPattern.FindAllString(line, -1)

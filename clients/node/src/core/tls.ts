@@ -17,6 +17,7 @@ const IDENTITY_PATTERN = /^URI:viewstamp:\/\/(node|client)\/[A-Za-z0-9][\w.-]{0,
 const SECRET_PATTERN = /-----BEGIN|^\s*viewstamp_[\w-]{43}\s*$/;
 const CERTIFICATE_PATTERN = /-----BEGIN [A-Z0-9 ]*CERTIFICATE-----[^-]+-----END [A-Z0-9 ]*CERTIFICATE-----/g;
 const REVOCATION_LINE_PATTERN = /^(?:serial=)?([0-9a-fA-F][0-9a-fA-F:]*)$/;
+const LINE_END_PATTERN = /\r\n?|\n/;
 /** What an invalid line probably means to revoke. */
 const SERIAL_NUMBER_PATTERN = /[0-9a-f][0-9a-f:]{7,}/gi;
 const TOKEN_FILE_VARIABLE = "VIEWSTAMP_ACCESS_TOKEN_FILE";
@@ -189,7 +190,7 @@ export class TlsState {
     const path = this.#files.revocationListFile;
     if (!path) return;
     let invalidLineNumber = 0;
-    for (const [index, line] of readTextFile("revocationListFile", path).split("\n").entries()) {
+    for (const [index, line] of readTextFile("revocationListFile", path).split(LINE_END_PATTERN).entries()) {
       const entry = line.replace(/#.*/s, "").trim();
       const match = REVOCATION_LINE_PATTERN.exec(entry);
       if (entry && !match) invalidLineNumber = index + 1;

@@ -5,7 +5,7 @@ import os
 import re
 import ssl
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from viewstamp.errors import InvalidArgumentError
 from viewstamp.tls import Tls
@@ -15,9 +15,17 @@ _SECRET = re.compile(r"-----BEGIN|^\s*viewstamp_[\w-]{43}\s*$")
 _REVOCATION_LINE = re.compile(r"(?:serial=)?([0-9a-fA-F][0-9a-fA-F:]*)")
 # What an invalid line probably means to revoke.
 _SERIAL_NUMBER = re.compile(r"[0-9a-fA-F][0-9a-fA-F:]{7,}")
+# The DER of these extensions, up to the length of the identifier. The ssl module omits both.
+_SUBJECT_KEY_ID = re.compile(rb"\x06\x03\x55\x1d\x0e\x04.\x04(.)", re.DOTALL)
+_AUTHORITY_KEY_ID = re.compile(rb"\x06\x03\x55\x1d\x23\x04\x81?.\x30\x81?.\x80(.)", re.DOTALL)
 _TOKEN_FILE_VARIABLE = "VIEWSTAMP_ACCESS_TOKEN_FILE"
 
 _logger = logging.getLogger("viewstamp")
+
+
+class _Certificate(NamedTuple):
+    fields: dict[str, Any]
+    der: bytes
 
 
 class Credentials:
@@ -72,21 +80,22 @@ class Credentials:
         if not self.revoked_serial_numbers and not removed:
             return
         # The public methods need Python 3.13, and return no serial numbers.
-        chain = [entry.get_info() for entry in connection._sslobj.get_verified_chain()]
+        chain = [_read_chain_entry(entry) for entry in connection._sslobj.get_verified_chain()]
         presented = [entry.get_info() for entry in connection._sslobj.get_unverified_chain()]
-        if chain[-1] in removed:
+        if chain[-1].fields in removed:
             raise ssl.SSLError(ssl.SSL_ERROR_SSL, "the certificate's CA is no longer in ca_file")
-        # The verified chain ends at its first CA of the file. Those above it are found by name.
-        for _ in authorities:
-            issuers = [entry for entry in authorities if entry["subject"] == chain[-1]["issuer"]]
-            if issuers and chain[-1]["subject"] != chain[-1]["issuer"]:
-                chain.append(min(issuers, key=self._is_revoked))
-        for certificate in filter(self._is_revoked, chain + presented):
-            message = f"the certificate with serial={certificate['serialNumber']} is revoked"
-            raise ssl.SSLError(ssl.SSL_ERROR_SSL, message)
-
-    def _is_revoked(self, certificate: dict[str, Any]) -> bool:
-        return int(certificate["serialNumber"], 16) in self.revoked_serial_numbers
+        # The verified chain ends at its first CA of the file. The loop also visits what it appends.
+        candidates = list(map(_Certificate, authorities, connection.context.get_ca_certs(True)))
+        for certificate in chain:
+            chain += [
+                candidate
+                for candidate in candidates
+                if candidate not in chain and _is_issuer(candidate, certificate)
+            ]
+        for fields in [certificate.fields for certificate in chain] + presented:
+            if int(fields["serialNumber"], 16) in self.revoked_serial_numbers:
+                message = f"the certificate with serial={fields['serialNumber']} is revoked"
+                raise ssl.SSLError(ssl.SSL_ERROR_SSL, message)
 
     def _read_token(self) -> None:
         if self._token_file:
@@ -143,6 +152,27 @@ class Credentials:
         if (authorities := context.get_ca_certs()) != self._authorities:
             self._authorities = authorities
             self.trust_version += 1
+
+
+def _read_chain_entry(entry: Any) -> _Certificate:
+    return _Certificate(entry.get_info(), ssl.PEM_cert_to_DER_cert(entry.public_bytes()))
+
+
+def _find_key_id(pattern: re.Pattern[bytes], certificate: _Certificate) -> bytes | None:
+    match = pattern.search(certificate.der)
+    return certificate.der[match.end() : match.end() + match[1][0]] if match else None
+
+
+def _is_issuer(authority: _Certificate, certificate: _Certificate) -> bool:
+    """The ssl module checks no single signature, so key identifiers distinguish CAs of one name."""
+    issuer_name = certificate.fields["issuer"]
+    if authority.fields["subject"] != issuer_name:
+        return False
+    subject_key_id = _find_key_id(_SUBJECT_KEY_ID, authority)
+    authority_key_id = _find_key_id(_AUTHORITY_KEY_ID, certificate)
+    if subject_key_id and authority_key_id:
+        return subject_key_id == authority_key_id
+    return bool(certificate.fields["subject"] != issuer_name)
 
 
 def _read_metadata(path: str | os.PathLike[str]) -> tuple[int, int, int] | None:

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** A client's file of revoked certificates: one hexadecimal serial number per line, as {@code openssl x509 -serial} prints it. */
 final class RevocationList {
     private static final Pattern LINE =
-            Pattern.compile("\\s*(?:(?:serial=)?(\\p{XDigit}[\\p{XDigit}:]{0,95}))?\\s*(?:#.*)?");
+            Pattern.compile("\\s*(?:(?:serial=)?(\\p{XDigit}[\\p{XDigit}:]{0,95}))?\\s*(?:#.*)?", Pattern.DOTALL);
 
     /** What an invalid line probably means to revoke. */
     private static final Pattern SERIAL_NUMBER = Pattern.compile("\\p{XDigit}[\\p{XDigit}:]{7,95}");

@@ -73,6 +73,10 @@ final class TlsCases {
         checkChain(List.of(unrelatedRoot), List.of(node, issuer, root), null, "certificate");
         checkChain(List.of(root), List.of(node, expiredIssuer), null, "certificate");
         checkChain(List.of(issuer), List.of(issueCertificate(NODE, issuer, pastExpiry)), null, "certificate");
+        checkChain(List.of(unrelatedRoot, root, issuer), List.of(node), root, "revoked");
+        checkChain(List.of(unrelatedRoot, root, issuer), List.of(node), unrelatedRoot, REFUSAL);
+        Credential renewedRoot = issueAuthority("root", root, null, expiry);
+        checkChain(List.of(renewedRoot, root), List.of(node, issuer), root, "revoked");
         checkNodeCertificates();
         checkProtocolIsRefused("TLSv1.2");
         checkProtocolIsRefused(null);
@@ -217,6 +221,8 @@ final class TlsCases {
         checkHandshake(otherAuthority + BYTE_ORDER_MARK + authority, chain, createFile(""), REFUSAL);
         String windowsList = BYTE_ORDER_MARK + formatSerialNumber(node).toLowerCase(Locale.ROOT) + "\r\n";
         checkHandshake(authority, chain, createFile(windowsList), "revoked");
+        checkHandshake(authority, chain, createFile("# n1\r" + formatSerialNumber(node) + "\r"), "revoked");
+        checkHandshake(authority, chain, createFile("# \u0085 and \u2028 end no line\n"), REFUSAL);
         try {
             Path latin1List = Files.writeString(createFile(""), "# Z\u00fcrich\n", StandardCharsets.ISO_8859_1);
             checkHandshake(authority, chain, latin1List, REFUSAL);
