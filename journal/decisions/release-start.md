@@ -22,7 +22,7 @@ Only the chosen option was built.
 |---|---|
 | One preparation at a time, as in Java | Preparations that wait for I/O would no longer overlap, and queued acquisitions would still delay a release. |
 | A priority queue in one thread pool | All threads can be busy, and the pool grows slowly exactly then. |
-| **A second pool for releases** | Chosen for the blocking client. |
+| **A second pool for releases** | Chosen for the blocking client. After a loss [the first pool yields to it](../bugs/python-releases-compete-with-preparations.md). |
 | **Releases first** | Chosen on event loops. In asyncio a loss needs about six iterations to reach its callback, so other callbacks pause for twelve after each full slice. Priority alone would put one slow callback into each of the six. That pause [lasts at most as long as the slice](../bugs/asyncio-pauses-delay-acquisitions.md). |
 
 The throttling protects the renewals of a handoff. After a loss there is nothing left to protect, so it is lifted, also for handoffs that still wait.

@@ -221,6 +221,32 @@ def test_releases_after_a_loss_get_threads_while_the_event_loop_is_late(
     wait_until(lambda: len(released_shards) == 20)
 
 
+def test_other_callbacks_wait_until_the_releases_after_a_loss_have_started(
+    limit_threads, monkeypatch
+):
+    monkeypatch.setattr(_callbacks, "_MAX_PRIORITY_WAIT_SECONDS", TIMEOUT_SECONDS)
+    executor, unblocked, events = _callbacks.ThreadExecutor(), threading.Event(), []
+    limit_threads()
+
+    async def test():
+        executor.expedite_releases()
+        # The pool's first check precedes the releases.
+        await asyncio.sleep(0.015)
+        executions = asyncio.gather(
+            executor.execute_release(unblocked.wait),
+            executor.execute_release(lambda: None),
+            executor.execute_callback(lambda: events.append("prepare")),
+        )
+        await asyncio.sleep(0.2)
+        events.append("unblock")
+        unblocked.set()
+        await executions
+
+    asyncio.run(test())
+    executor.close()
+    assert events == ["unblock", "prepare"]
+
+
 def test_on_lost_runs_a_coroutine_after_a_callback_that_has_failed(run_test, name):
     async def test(namespace):
         reasons = []

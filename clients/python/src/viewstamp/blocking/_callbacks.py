@@ -14,6 +14,12 @@ _CHECK_INTERVAL_SECONDS = 0.01
 _MAX_NEW_THREADS_PER_CHECK = 16
 _IDLE_TIMEOUT_SECONDS = 10
 
+# Exceeds the iterations of the event loop from a loss to the queueing of its releases.
+_MIN_EXPEDITED_CHECK_COUNT = 12
+
+# At the thread limit, a blocked release can keep the others queued indefinitely.
+_MAX_PRIORITY_WAIT_SECONDS = 1
+
 # The delay of a timer on an event loop that does not wait for the interpreter lock.
 _NORMAL_DELAY_SECONDS = 0.002
 
@@ -22,8 +28,8 @@ class ThreadExecutor:
     """Has separate threads for the releases, and for the calls of `serve`."""
 
     def __init__(self) -> None:
-        self.callbacks = CallbackPool()
         self.releases = CallbackPool()
+        self.callbacks = CallbackPool(priority_pool=self.releases)
         self._serves: CallbackPool | None = None
 
     async def execute_callback(self, callback: Callback) -> None:
@@ -55,9 +61,13 @@ class CallbackPool:
     and so to each step of a renewal. The growth therefore slows with the square of that delay.
 
     One thread lasts until `close`, because a process at its thread limit or its exit starts none.
+
+    While `priority_pool` is expedited, this pool leaves the interpreter lock to it: it adds no
+    threads, and delays the start of its callbacks.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, priority_pool: "CallbackPool | None" = None) -> None:
+        self._priority_pool = priority_pool
         # None ends a thread.
         self._queue: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._threads: set[threading.Thread] = set()
@@ -65,7 +75,10 @@ class CallbackPool:
         self._delay_seconds = 0.0
         # The fraction of a thread that earlier checks have allowed.
         self._thread_credit = 0.0
-        self._is_expedited = False
+        # Clear while the pool is expedited.
+        self._throttled = threading.Event()
+        self._throttled.set()
+        self._remaining_check_count = 0
         self._has_start_failed = False
         self._timer: asyncio.TimerHandle | None = None
         self._start_thread(idle_timeout=None)
@@ -104,7 +117,8 @@ class CallbackPool:
 
     def expedite_growth(self) -> None:
         """Ignores the delay of the event loop until no callback waits."""
-        self._is_expedited = True
+        self._throttled.clear()
+        self._remaining_check_count = _MIN_EXPEDITED_CHECK_COUNT
         self._schedule_check()
 
     def close(self) -> None:
@@ -124,12 +138,17 @@ class CallbackPool:
         self._delay_seconds = (self._delay_seconds + delay_seconds) / 2
         if queued_count := self._queue.qsize():
             slowdown = max(1, self._delay_seconds / _NORMAL_DELAY_SECONDS) ** 2
-            credit = _MAX_NEW_THREADS_PER_CHECK / (1 if self._is_expedited else slowdown)
+            credit = _MAX_NEW_THREADS_PER_CHECK / (slowdown if self._throttled.is_set() else 1)
+            if self._priority_pool is not None and not self._priority_pool._throttled.is_set():
+                credit = 0
             allowed_count, self._thread_credit = divmod(self._thread_credit + credit, 1)
             self._add_threads(min(queued_count, int(allowed_count), len(self._threads)))
             self._schedule_check()
+        elif self._remaining_check_count:
+            self._remaining_check_count -= 1
+            self._schedule_check()
         else:
-            self._is_expedited = False
+            self._throttled.set()
 
     def _add_threads(self, count: int) -> None:
         """After a failure, the existing threads take the callbacks, and the next check retries."""
@@ -152,6 +171,8 @@ class CallbackPool:
     def _run_thread(self, idle_timeout: float | None) -> None:
         try:
             while (callback := self._queue.get(timeout=idle_timeout)) is not None:
+                if self._priority_pool is not None:
+                    self._priority_pool._throttled.wait(_MAX_PRIORITY_WAIT_SECONDS)
                 callback()
                 # An idle thread must not retain the callback's shard.
                 del callback
