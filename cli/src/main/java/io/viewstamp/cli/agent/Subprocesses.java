@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -15,9 +16,12 @@ import java.util.stream.Stream;
  * marker that the agent sets: a soft RLIMIT_RSS, which Linux does not enforce. See journal/decisions/proof-of-exit.md.
  */
 final class Subprocesses {
-    private static final long MIN_MARKER = 1L << 61;
+    /** A marker's lower bits hold the pid of the inherited marker, part of the start time, and the pid of its process. */
+    private static final long MIN_MARKER = 1L << 62;
+
     private static final int PID_BITS = 22;
-    private static final long START_MILLIS_MASK = (1L << 38) - 1;
+    private static final int PARENT_PID_SHIFT = 40;
+    private static final long START_MILLIS_MASK = (1L << (PARENT_PID_SHIFT - PID_BITS)) - 1;
 
     private final ProcessHandle process;
     private final Instant startTime;
@@ -46,9 +50,14 @@ final class Subprocesses {
                 .map(Optional::orElseThrow);
         adopters = Stream.concat(ancestors, initProcesses.stream()).distinct().toList();
         awaitedProcesses.add(process);
-        // A restarted agent computes the same marker.
-        long marker = MIN_MARKER + ((startTime.toEpochMilli() & START_MILLIS_MASK) << PID_BITS) + pid;
         long inheritedLimit = ProcessFiles.readRssLimit(process);
+        // A process keeps the marker of an earlier registration, also with an earlier agent.
+        long marker = getPid(inheritedLimit) == pid
+                ? inheritedLimit
+                : MIN_MARKER
+                        + (getPid(inheritedLimit) << PARENT_PID_SHIFT)
+                        + ((startTime.toEpochMilli() & START_MILLIS_MASK) << PID_BITS)
+                        + pid;
         if (inheritedLimit >= MIN_MARKER) {
             others.filter(other -> other.markers.contains(inheritedLimit)).forEach(other -> other.markers.add(marker));
         }
@@ -69,6 +78,11 @@ final class Subprocesses {
      */
     Optional<ProcessHandle> takeSurvivor(
             Map<ProcessHandle, Long> rssLimits, Map<ProcessHandle, Subprocesses> registered) {
+        // This agent has not seen the parent of a daemon that had registered with an earlier one.
+        Set<Long> markedPids = markers.stream().map(Subprocesses::getPid).collect(Collectors.toSet());
+        rssLimits.values().stream()
+                .filter(limit -> limit >= MIN_MARKER && markedPids.contains((limit - MIN_MARKER) >> PARENT_PID_SHIFT))
+                .forEach(markers::add);
         Optional<ProcessHandle> survivor = rssLimits.keySet().stream()
                 .filter(child -> !awaitedProcesses.contains(child))
                 .filter(child ->
@@ -97,6 +111,11 @@ final class Subprocesses {
             long limit = ProcessFiles.readRssLimit(child);
             markTree(system, child, limit, limit >= MIN_MARKER && limit != formerLimit ? limit : marker);
         }
+    }
+
+    /** Returns the pid of the process for which the marker {@code limit} was created, or 0 if it is no marker. */
+    private static long getPid(long limit) {
+        return limit >= MIN_MARKER ? limit & ((1L << PID_BITS) - 1) : 0;
     }
 
     private static Instant getStartTime(ProcessHandle process) {

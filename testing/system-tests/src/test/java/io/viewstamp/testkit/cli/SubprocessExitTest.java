@@ -65,6 +65,35 @@ class SubprocessExitTest extends AgentFixture {
     }
 
     @Test
+    void registeredDaemonDelaysTheProofAfterARestartOfTheAgent() throws IOException {
+        AgentProcess agent = startAgent();
+        TestSession session = openSession();
+        Process worker = startScript(REGISTER + """
+                if os.fork() == 0:
+                    connection.close()
+                    if os.fork() == 0:
+                        connection = send_lines(create_hello())
+                        connection.recv(512)
+                        print(os.getpid(), flush=True)
+                        signal.pause()
+                    os._exit(0)
+                os.wait()
+                input()
+                """ + REGISTER_AND_WAIT, session);
+        ProcessHandle daemon = adoptProcess(Long.parseLong(CommandRunner.readLine(worker)));
+        agent.close();
+        startAgent();
+        continueScript(worker);
+        assertThat(CommandRunner.readLine(worker)).isEqualTo("ok");
+
+        killProcess(worker);
+        assertStaysOpen(session);
+
+        daemon.destroyForcibly();
+        waitUntilEnded(session);
+    }
+
+    @Test
     void subprocessWithoutTheMarkerDelaysTheProof() throws IOException {
         startAgent();
         TestSession session = openSession();
