@@ -21,5 +21,6 @@ The newest is chosen because a leak is the likeliest owner, and the old connecti
 `ConnectionShareTest.otherHostsReplaceTheConnectionsThatHaveNoSession` fails without this.
 
 **Still open.** A host that has a session on each of its connections leaves the others only the reserve. The node cannot tell it from a proxy with that many workers, and closing one could end a leadership.
+`ConnectionBudgetTest.otherHostsGetAShareBesideAHostThatLeaksSessions` is an expected failure. In a simulated cluster the other hosts were still served in 5 to 8 of 20 seeds, probably through backups, which pass writes on.
 
 **Cost.** An evicted client loses its watches' connection, and an etcd write in flight has an unknown outcome. The etcd API admits a connection before its TLS handshake, so at the limit a caller without a credential can cause an eviction. `connections` can exceed its limit by the reserve.

@@ -3,6 +3,7 @@ package io.viewstamp.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.ConnectionBudget.Permit;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -55,6 +56,16 @@ class ConnectionBudgetTest {
 
         assertThat(acquireAllByEviction("/10.0.0.2")).isEqualTo(2);
         assertThat(evictedAddresses).containsExactly("/10.0.0.1:1", "/10.0.0.1:0");
+    }
+
+    @Test
+    @ExpectedFailure("no connection with a session is evicted, so the other hosts have only the reserve")
+    void otherHostsGetAShareBesideAHostThatLeaksSessions() {
+        acquireAll("/10.0.0.1", 1);
+        permits.forEach(Permit::pin);
+
+        assertThat(acquireAll("/10.0.0.2", 1) + acquireAllByEviction("/10.0.0.2"))
+                .isGreaterThanOrEqualTo(80);
     }
 
     private int acquireAll(String host, double maxUtilization) {
