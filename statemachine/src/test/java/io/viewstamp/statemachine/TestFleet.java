@@ -9,6 +9,7 @@ import static io.viewstamp.statemachine.Requests.watchGrants;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
@@ -16,9 +17,14 @@ import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PreparationList;
+import io.viewstamp.protocol.ReportExitRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.SessionSecrets;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
@@ -45,6 +51,9 @@ public final class TestFleet {
     /** Longer than the pause that ends a batch of joins. */
     public static final long BATCH_MILLIS = 3100;
 
+    private static final ByteString SECRET = toBytes("secret");
+    private static final ByteString SECRET_HASH = ByteString.copyFrom(SessionSecrets.computeHash(SECRET));
+
     public final TestGroup group;
     public final String name;
 
@@ -63,13 +72,21 @@ public final class TestFleet {
     /** How long a member that prepares needs for each shard. It prepares all at the same time. */
     public long warmUpMillis = 2000;
 
+    /** Gives the sessions of later members the secret that {@link Member#reportExit} needs. */
+    public boolean hasAgent;
+
     private final Map<Integer, Member> owners = new TreeMap<>();
     private final ArrayDeque<Runnable> reactions = new ArrayDeque<>();
 
     public final class Member {
         public final JoinShardSetRequest request;
         public final String workerName;
-        public final long sessionId = group.openSession(TTL_MILLIS);
+        private final SessionInfo session = group.execute(Command.newBuilder()
+                        .setOpenSession(OpenSessionRequest.newBuilder()
+                                .setTtlMillis(TTL_MILLIS)
+                                .setSecretHash(hasAgent ? SECRET_HASH : ByteString.EMPTY)))
+                .getSession();
+        public final long sessionId = session.getSessionId();
         public final TreeMap<Integer, Grant> grants = new TreeMap<>();
         public ShardMembershipInfo membership = ShardMembershipInfo.getDefaultInstance();
         public long replacedMemberId;
@@ -229,6 +246,18 @@ public final class TestFleet {
             members.remove(this);
             grants.keySet().forEach(owners::remove);
             grants.clear();
+        }
+
+        /** Sends an agent's proof of exit. Returns true if it has ended the session. */
+        public boolean reportExit() {
+            return group.call(Request.newBuilder()
+                            .setReportExit(ReportExitRequest.newBuilder()
+                                    .setGroupId(group.groupId)
+                                    .setSession(
+                                            toSessionRef(sessionId).toBuilder().setGeneration(session.getGeneration()))
+                                    .setSecret(SECRET)))
+                    .getReportExit()
+                    .getEnded();
         }
 
         public void close() {

@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -17,6 +18,7 @@ import io.viewstamp.testkit.etcd.EtcdProcesses;
 import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.programs.Programs;
 import io.viewstamp.testkit.programs.RunningProgram;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,6 +157,23 @@ class ImportTest {
                             .matches(
                                     keyValue -> keyValue.getKey().toStringUtf8().startsWith("lock/")));
             assertThat(listKeys(copy)).hasSize(persistentKeys.size() + 2);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(
+            "The name inherits the unstated lock wait of the deleted trial, which --keep-leases does not clear")
+    void importWithKeptLeasesGrantsLeasesAfterATrial() {
+        etcd.grantLease(3600);
+        etcd.put("key", ByteString.EMPTY);
+        cli.run("import -n rehearsed --from-etcd " + getSourceAddress()).getText();
+        cli.run("namespace delete rehearsed --yes").getText();
+
+        cli.run("import -n rehearsed --keep-leases --from-etcd " + getSourceAddress())
+                .getText();
+
+        try (EtcdClient copy = connectToCopy("rehearsed")) {
+            assertThatCode(() -> copy.grantLease(10)).doesNotThrowAnyException();
         }
     }
 

@@ -1,0 +1,210 @@
+"""Slow links and busy event loops, against fake nodes in virtual time.
+
+See journal/bugs/open-planner-and-overload-bugs.md.
+"""
+
+import asyncio
+import contextlib
+import selectors
+import socket
+import struct
+
+import pytest
+
+from viewstamp import _proto as proto
+from viewstamp import aio
+from viewstamp._core import clock
+
+LINK_BYTES_PER_SECOND = 1_250_000
+SEGMENT_BYTES = 16_384
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+
+
+class VirtualTimeSelector(selectors.DefaultSelector):
+    """Skips to the next timer if no socket is ready."""
+
+    now = 0.0
+
+    def select(self, timeout=None):
+        events = super().select(0 if timeout is not None else None)
+        if not events and timeout:
+            self.now += timeout
+        return events
+
+
+class VirtualTimeLoop(asyncio.SelectorEventLoop):
+    def __init__(self):
+        self.selector = VirtualTimeSelector()
+        self.nodes = []
+        super().__init__(self.selector)
+
+    def time(self):
+        return self.selector.now
+
+    async def create_connection(self, protocol_factory, host=None, port=None, **options):
+        """Connects to `nodes[port - 1]` through a socket pair, which delivers without a delay."""
+        if port is None:
+            return await super().create_connection(protocol_factory, **options)
+        client_socket, node_socket = socket.socketpair()
+        node = self.nodes[port - 1]
+        streams = await asyncio.open_connection(sock=node_socket)
+        node.tasks.add(self.create_task(node.serve_connection(*streams)))
+        return await super().create_connection(protocol_factory, sock=client_socket)
+
+    def block(self, seconds):
+        self.selector.now += seconds
+
+
+@pytest.fixture
+def loop(monkeypatch):
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        monkeypatch.setattr(clock, "get_time", runner.get_loop().time)
+        yield runner.get_loop()
+
+
+class Link:
+    """One direction between the client and all nodes. Connections take turns by segment."""
+
+    def __init__(self, bytes_per_second):
+        self.bytes_per_second = bytes_per_second
+        self._lock = asyncio.Lock()
+
+    async def transmit(self, data):
+        """Yields each segment of `data` when it has arrived."""
+        for offset in range(0, len(data), SEGMENT_BYTES):
+            segment = data[offset : offset + SEGMENT_BYTES]
+            async with self._lock:
+                await asyncio.sleep(len(segment) / self.bytes_per_second)
+            yield segment
+
+
+class FakeNode:
+    """Answers each request in its turn on the links."""
+
+    def __init__(self, route, uplink, downlink):
+        self.route = route
+        self.uplink = uplink
+        self.downlink = downlink
+        self.value = b""
+        self.tasks = set()
+
+    async def serve_connection(self, reader, writer):
+        responses = asyncio.Queue()
+        self.tasks.add(asyncio.create_task(self._send_responses(responses, writer)))
+        with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
+            await self._read_frame(reader, responses)
+            responses.put_nowait(proto.HelloReply(protocol_version=1, feature_level=4))
+            while True:
+                request = proto.Request.FromString(await self._read_frame(reader, responses))
+                responses.put_nowait(self._create_response(request))
+
+    async def _read_frame(self, reader, responses):
+        (length,) = struct.unpack(">I", await reader.readexactly(4))
+        frame = await reader.readexactly(length)
+        async for segment in self.uplink.transmit(frame):
+            if len(segment) == SEGMENT_BYTES:
+                responses.put_nowait(proto.Response(upload_progress=proto.Empty()))
+        return frame
+
+    async def _send_responses(self, responses, writer):
+        while True:
+            message = await responses.get()
+            frame = struct.pack(">I", message.ByteSize()) + message.SerializeToString()
+            async for segment in self.downlink.transmit(frame):
+                if writer.is_closing():
+                    return
+                writer.write(segment)
+
+    def _create_response(self, request):
+        response = proto.Response(id=request.id)
+        command = request.write.command
+        if request.HasField("resolve") or request.HasField("locate_primary"):
+            response.route.CopyFrom(self.route)
+        elif request.HasField("renew_sessions"):
+            response.renew_sessions.ttl_millis.append(60_000)
+        elif request.HasField("range"):
+            response.range.key_values.add(key=b"key", value=self.value)
+        elif command.HasField("register_client"):
+            response.write.client_id = 1
+        elif command.HasField("open_session"):
+            response.write.session.ttl_millis = command.open_session.ttl_millis
+        return response
+
+
+@contextlib.asynccontextmanager
+async def start_group(bytes_per_second=LINK_BYTES_PER_SECOND):
+    """Yields a namespace with the default timeout of 10 s, and its nodes, the primary first."""
+    route = proto.Route(namespace="default", group_id=1, primary="n0")
+    links = Link(bytes_per_second), Link(bytes_per_second)
+    nodes = [FakeNode(route, *links) for _ in range(3)]
+    asyncio.get_running_loop().nodes = nodes
+    for index in range(len(nodes)):
+        route.members.add(node=f"n{index}", address=f"127.0.0.1:{index + 1}")
+    async with aio.connect(route.members[0].address) as client:
+        yield client.get_namespace("default"), nodes
+
+
+async def record_losses(namespace):
+    """Opens a session with a TTL of 10 s. Returns the list of its loss reasons."""
+    losses = []
+    session = await namespace.open_session(10)
+    session._lease.loss_listeners[losses.append] = None
+    await asyncio.sleep(1)
+    return losses
+
+
+async def count_successes(calls):
+    results = await asyncio.gather(*calls, return_exceptions=True)
+    return sum(not isinstance(result, Exception) for result in results)
+
+
+@expect_failure("A late renewal counts as a stall, and each move sends all writes again")
+def test_burst_of_puts_that_fits_the_timeout_succeeds_and_costs_no_grant(loop):
+    put_count = 80
+
+    async def run_client():
+        async with start_group(bytes_per_second=100_000) as (namespace, _):
+            losses = await record_losses(namespace)
+            puts = (namespace.put("key", bytes(10_000)) for _ in range(put_count))
+            return await count_successes(puts), list(losses)
+
+    assert loop.run_until_complete(run_client()) == (put_count, [])
+
+
+@expect_failure("The window counts only the bytes of requests, and each move repeats all reads")
+def test_burst_of_gets_costs_no_grant_and_blocks_no_later_call(loop):
+    async def run_client():
+        async with start_group() as (namespace, nodes):
+            losses = await record_losses(namespace)
+            for node in nodes:
+                node.value = bytes(100_000)
+            await count_successes(namespace.get("key") for _ in range(200))
+            return await count_successes([namespace.put("key", "v")]), list(losses)
+
+    assert loop.run_until_complete(run_client()) == (1, [])
+
+
+@expect_failure("The upload of a request does not count as progress, and each move restarts it")
+def test_large_put_succeeds_on_a_slow_link(loop):
+    async def run_client():
+        async with start_group(bytes_per_second=200_000) as (namespace, _):
+            await asyncio.sleep(1)
+            return await count_successes([namespace.put("key", bytes(1 << 20))])
+
+    assert loop.run_until_complete(run_client()) == 1
+
+
+@expect_failure("A renewal takes several iterations of the event loop, in which pings time out")
+def test_event_loop_steps_far_below_half_the_ttl_cost_no_grant(loop):
+    async def run_client():
+        async with start_group() as (namespace, _):
+            losses = await record_losses(namespace)
+            for _ in range(60):
+                loop.block(1)
+                await asyncio.sleep(0)
+            return list(losses)
+
+    assert loop.run_until_complete(run_client()) == []

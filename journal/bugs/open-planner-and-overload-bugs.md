@@ -1,0 +1,61 @@
+# Open bugs of the planner, of overload and of the operator's tools
+
+**Found by** independent testers on node processes, most of them in 0.4.0, and two by a review. **Open.** No fix has been tried: most wait for a new design of the planner and of overload control.
+The [known issues](../../docs/reference/known-issues.md) have the triggers and effects.
+
+Each test asserts the correct behaviour, is marked as expected to fail, and passed when its trigger was left out.
+
+| Bug | Cause | Test |
+|---|---|---|
+| After a failed deploy, a session expiry ends the surviving worker | `Takeovers.tryReinstate` leaves the successor's identity in `Worker.process`. | `UnservedShardsTest.reinstatedPredecessorJoinsAgainAfterItsSessionExpires` |
+| With `--max-shards`, ownerless shards can wait for other shards' preparations | The planner compares the maximum with assigned shards, and `ShardHandoffs` with owned ones. | `UnservedShardsTest.ownerlessShardsDoNotWaitForOtherPreparationsAtTheMaximum` |
+| `resign()` does not move a shard of a balanced set | `PlacementRules.offerToOtherWorker` requires a spread that is no less even. | `UnservedShardsTest.declinedShardMovesInABalancedSet` |
+| Beside an agent, a crash-looping worker does not back off | `ManagedShardSet.removeMember` records a crash only after the successor's join. A proof of exit precedes that. | `ShardMovesTest.crashLoopWithProofsOfExitBacksOff` |
+| Shards whose moves are queued bypass their standbys when the owner fails | `PlacementRules.moveToStandby` overrides only an assignee whose preparation has started. | `ShardMovesTest.failedOwnersShardsGoToTheirStandbysAlthoughTheirMovesAreQueued` |
+| A quickly restarted worker loses its reserved shards to standbys | `PlacementRules.moveToStandby` also overrides the former owner's successor, and records no former worker. | `ShardMovesTest.restartedWorkerGetsItsReservedShardsAlthoughTheyHaveStandbys` |
+| Standbys are not rebuilt while workers keep joining | `SetPlanner` builds standbys only outside the join window. | `ShardMovesTest.standbysAreRebuiltWhileAWorkerKeepsJoining` |
+| A worker whose preparations fail slowly is asked for its whole share | `WorkerTable` ends probation by a timer, not by a success. | `ShardMovesTest.workerWhosePreparationsFailSlowlyIsAskedForOneShardAtATime` |
+| Releases of just under 100 ms make a warm leave slow | `ReleasePacer` raises its quota only after a round of over 100 ms. | `ShardMovesTest.leaveWithPreparedStandbysAndShortReleasesEndsWithinEightSeconds` |
+| `--max-moves` does not limit a takeover without preparations | `Takeovers.startTakeover` tells the predecessor at once, which then releases everything. | `ShardMovesTest.moveLimitBoundsATakeoverWithoutPreparations` |
+| Loads that all drop to 0 unbalance a set | The averages reach 0 at different times, and `ShardLoads` keeps the ratios of the last remainders. | `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing` |
+| A few nearly idle shards crowd all others onto one worker | Loads are relative to the present mean, so `LoadShares` counts each active shard as oversized. | `LoadChangeTest.shardsWithoutLoadStayBesideThreeNearlyIdleOnes` |
+| Load averages that restart at each grant overload a new worker | In `ShardLoads`, a new owner's first reports replace the known average. | `LoadChangeTest.averageThatRestartsWithEachGrantDoesNotOverloadANewWorker` |
+| A new short-TTL session can delay other expiries after a failover | `RenewalRecord.onSessionOpened` judges the preceding gap by the new TTL, and takes it for an outage. | `MixedTtlTest.sessionWithAShortTtlDelaysNoOtherExpiryAfterAViewChange` |
+| A backup's earlier pause can delay an expiry after a failover | The backup takes its own gap for an outage, and `QuorumAges` takes the lowest age. | `LateExpiryTest.earlierPauseOfABackupDelaysNoExpiry` |
+| A worker started during a catalog outage can block its successor | Only the namespace of the successor's first join can order a process without a number. | `TakeoverAfterCatalogOutageTest.successorReplacesAProcessThatStartedDuringTheOutage` |
+| After a catalog outage, an earlier process can replace a later one | `IdentityOrder` compares numbers if both processes have one, and first joins otherwise. That is no total order. | `UnservedShardsTest.earliestProcessDoesNotDisplaceOneThatStartedDuringACatalogOutage` |
+| After a trial import, `import --keep-leases` still refuses leases | [The name inherits the trial's wait.](import-after-trial-refuses-leases.md) | `ImportTest.importWithKeptLeasesGrantsLeasesAfterATrial` |
+| The balancer can undo `namespace move _catalog` | [The command records no chosen nodes.](balancer-undoes-catalog-move.md) | `MoveCommandTest.moveOfTheCatalogRecordsItsNodes` |
+| The replicas of a running import are not repaired | [A pending group has no descriptor.](import-replicas-are-not-repaired.md) | `PendingGroupRepairTest.importSurvivesTwoDiskReplacementsInTurn` |
+| An interrupted `namespace move` drops the chosen nodes | [The command makes three calls.](interrupted-move-drops-chosen-nodes.md) | `MoveCommandTest.terminatedMoveLeavesTheOldOrTheNewChosenNodes` |
+| A shard's unserved time restarts at each view change | `UnservedTimes` belongs to the planner of one view. | `UnservedTimesTest.unservedTimeOfAReservedShardContinuesInANewView` |
+| The status page does not warn of ownerless shards | `ShardSetSection` prints no count. `ClusterStatus` has none, so the cluster's page has no test. | `NamespacePageTest.countOfOwnerlessShardsPrecedesTheTable` |
+| The status page does not name a reserved shard's worker | `ShardSetSection` prints the owner, but not the assigned worker. | `NamespacePageTest.reservedShardNamesItsAbsentWorker` |
+| A resumed node can report an outage that does not exist | Probably `ClusterStatusQuery` answers from replies that timed out or became outdated in the pause. Not traced. | `ResumedNodeStatusTest.nodeThatResumesReportsNoOutage` |
+| A restored link gets no probation | `PeerRecord.computeDecayedComplaint` drops the kinds `UNREACHABLE` and `STALLED` at once, on purpose. The manual names no such exception. | `LinkProbationTest.balancerAvoidsARestoredLinkForTwoMinutes` |
+| Late renewals make a healthy worker back off | The client resigns undelivered grants with `ACQUIRE_FAILED`. | `LateRenewalTest.workerWhoseRenewalsAreLateDoesNotBackOff` |
+| A continuous backup may slow the failover of thousands of namespaces | The follower makes `HostedGroup.hasClients` true for every group, which exempts it from the limits of `GroupNotifier` and `TickScheduler`. | None: the effect is unconfirmed, and needs thousands of groups. |
+| After a pause, busy nodes can keep losing grants | Each lost grant costs a logged resignation and a new grant. These and their retries make further renewals late. | `LateRenewalTest.lossesEndSoonAfterAPauseOfAllNodes` |
+| A large scale-out can cost live workers their grants | `SetPlanner` starts 1,024 handoffs every 20 ms, without regard to those in flight. | `LateRenewalTest.scaleOutCostsNoGrant` |
+| Heavy packet loss causes view changes and lost grants | A probe's deadline is shorter than a TCP retransmission. | None: the simulator has no random packet loss, and real loss gives no certain result. |
+| A starved node just after a rolling restart can cost grants | Restarted nodes take primaries and clients while they still compile their code. | None: the simulator has no compiler. |
+| Links that drop only large packets cost short-TTL grants | Renewals wait behind the Prepare, while heartbeats pass on their own connection. The test stalls the connection by its rate. | `LateRenewalTest.linksThatStallOnALargeWriteCostNoGrant` |
+| Go, Python, Node: write bursts fail on slow links | At least 1 MiB may be in flight. A renewal behind it counts as a stall, and each move sends all calls again. | `test_slow_paths.py::test_burst_of_puts_that_fits_the_timeout_succeeds_and_costs_no_grant` |
+| Go, Python, Node: read bursts on slow links cost grants | The window counts only the bytes of requests. Moves repeat the reads, and abandoned responses still arrive. | `test_slow_paths.py::test_burst_of_gets_costs_no_grant_and_blocks_no_later_call` |
+| Go, Python, Node: a large call fails on a slow link | The stall check ignores arriving bytes and `upload_progress`. | `test_slow_paths.py::test_large_put_succeeds_on_a_slow_link` |
+| Python, Node: repeated event loop stalls below half the TTL cost grants | A renewal takes several iterations of the event loop, and pings are timed from their queueing. | `test_slow_paths.py::test_event_loop_steps_far_below_half_the_ttl_cost_no_grant` |
+
+## Limits of the tests
+
+- The simulated pause and scale-out use 30 workers on nodes that are 600 times slower. At a factor of 700, one joining worker also cost grants.
+- The pause, the scale-out, the backoff and the resumed node do not show in every simulated cluster; the pause and the backoff show in about half. Their tests try several clusters, and end at the first failure.
+- Only Python has tests of the client bugs. They use fake nodes and virtual time, which the Go and Node tests lack.
+- On node processes at 10 Mbit/s, the burst of puts no longer cost a grant in one rerun, but Go and Python still failed 47% and 69% of them. The test uses 100 KB/s.
+  The burst of gets cost Go and Node their grants, but not Python.
+
+## Bugs that no longer show
+
+| Bug | Rerun of the tester's script |
+|---|---|
+| A broken successor with a lower maximum left shards unowned | 0 of 24 shards, against 20. `WarmHandoffTest.brokenSuccessorWithALowerMaximumLeavesNoShardUnowned` covers it. |
+| A failover expired Go, Python and Node sessions with a TTL of 500 ms | 0 of 128 sessions, against 9. These clients now repeat a late renewal on a second member. |

@@ -1,0 +1,55 @@
+package io.viewstamp.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.internal.shardset.ShardSetDecoder;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.testsupport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** What a namespace's page says about shards without an owner. */
+class NamespacePageTest {
+    private final ShardSetInfo.Builder shardSet = ShardSetInfo.newBuilder();
+
+    private String renderPage() {
+        return NamespacePage.renderPage(
+                ClusterStatus.getDefaultInstance(),
+                NamespaceStatus.newBuilder().setName("orders").setServing(true).build(),
+                new NamespaceReader.Contents(
+                        NamespaceInfo.getDefaultInstance(), "set", ShardSetDecoder.toStatus(shardSet.build()), null));
+    }
+
+    @Test
+    @ExpectedFailure("The page has no count of the shards without an owner")
+    void countOfOwnerlessShardsPrecedesTheTable() {
+        shardSet.addMembersBuilder().setSessionId(1);
+        for (int index = 0; index < 1000; index++) {
+            if (index < 237) {
+                shardSet.addShardsBuilder().setSessionId(1).setToken(1).setState(ShardSetInfo.Shard.State.OWNED);
+            } else {
+                shardSet.addShardsBuilder().setState(ShardSetInfo.Shard.State.UNASSIGNED);
+            }
+        }
+
+        String page = renderPage();
+
+        assertThat(page.substring(page.indexOf("<h1>"), page.indexOf(">Shard<")))
+                .contains("763");
+    }
+
+    @Test
+    @ExpectedFailure("The page names only the owner of a shard")
+    void reservedShardNamesItsAbsentWorker() {
+        shardSet.addAbsentWorkersBuilder()
+                .setState(ShardSetInfo.Member.State.ABSENT)
+                .setInstanceId("pod-7")
+                .setValue(ByteString.copyFromUtf8("pod-7"));
+        shardSet.addShardsBuilder().setState(ShardSetInfo.Shard.State.RESERVED).setAssignedWorkerIndex(0);
+
+        assertThat(renderPage()).contains("pod-7");
+    }
+}

@@ -1,0 +1,174 @@
+package io.viewstamp.statemachine.shards;
+
+import static io.viewstamp.statemachine.TestFleet.BATCH_MILLIS;
+import static io.viewstamp.statemachine.TestFleet.TTL_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.ShardResignReason;
+import io.viewstamp.statemachine.TestFleet;
+import io.viewstamp.statemachine.TestFleet.Member;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which shards move, to whom, and how many at a time. See journal/bugs/open-planner-and-overload-bugs.md. */
+class ShardMovesTest {
+    private static final long SETTLE_MILLIS = 15_000;
+
+    private final TestFleet fleet = new TestFleet(120);
+
+    private static List<Integer> listRequestedReleases(Member member) {
+        return member.getShards().stream()
+                .filter(shard -> member.grants
+                        .getOrDefault(shard, Grant.getDefaultInstance())
+                        .getReleaseRequested())
+                .toList();
+    }
+
+    @Test
+    @ExpectedFailure("A crash is recorded only if the session ends after the successor has joined")
+    void crashLoopWithProofsOfExitBacksOff() {
+        fleet.hasAgent = true;
+        List<Member> healthy = fleet.start(3);
+        runCrashLoop(20);
+        healthy.forEach(member -> member.grantTimesMillis.clear());
+
+        runCrashLoop(20);
+
+        assertThat(healthy.stream()
+                        .mapToInt(member -> member.grantTimesMillis.size())
+                        .sum())
+                .as("shards that have returned to the healthy workers")
+                .isLessThanOrEqualTo(3 * fleet.shardCount / 4);
+    }
+
+    private void runCrashLoop(int startCount) {
+        for (int count = 0; count < startCount; count++) {
+            Member faulty = fleet.join(fleet.createJoin("faulty"));
+            fleet.runFor(1500);
+            faulty.crash();
+            faulty.reportExit();
+            fleet.runFor(500);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A standby takes a shard from an assignee whose preparation runs, but not from one whose move is queued")
+    void failedOwnersShardsGoToTheirStandbysAlthoughTheirMovesAreQueued() {
+        fleet.configure(1, 2);
+        List<Member> owners = fleet.start(3, fleet::createPreparingJoin);
+        fleet.runFor(8 * SETTLE_MILLIS);
+        fleet.warmUpMillis = 5000;
+        fleet.join(fleet.createPreparingJoin("added"));
+        fleet.runFor(BATCH_MILLIS);
+        fleet.unpreparedGrantCount = 0;
+
+        owners.getFirst().close();
+        fleet.runFor(500);
+
+        assertThat(fleet.unpreparedGrantCount).as("unprepared grants").isZero();
+        assertThat(fleet.getOwners()).hasSize(fleet.shardCount);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A standby takes an ownerless shard also from the former owner's successor, which still prepares it")
+    void restartedWorkerGetsItsReservedShardsAlthoughTheyHaveStandbys() {
+        fleet.configure(1, 0);
+        Member predecessor = fleet.start(
+                        3, name -> fleet.createPreparingJoin(name).setRejoinTimeoutMillis(120_000))
+                .getFirst();
+        fleet.runFor(SETTLE_MILLIS);
+        List<Integer> shards = predecessor.getShards();
+        fleet.warmUpMillis = TTL_MILLIS + 2000;
+
+        predecessor.crash();
+        Member restarted = fleet.join(fleet.createPreparingJoin("w0").setRejoinTimeoutMillis(120_000));
+        fleet.runFor(4 * SETTLE_MILLIS);
+
+        assertThat(restarted.getShards()).isEqualTo(shards);
+    }
+
+    @Test
+    @ExpectedFailure("Standbys are built only outside the join window, which each join extends")
+    void standbysAreRebuiltWhileAWorkerKeepsJoining() {
+        fleet.shardCount = 4000;
+        fleet.warmUpMillis = 200;
+        fleet.configure(1, 0);
+        List<Member> owners = fleet.start(4, fleet::createPreparingJoin);
+        fleet.runFor(SETTLE_MILLIS);
+        runJoinLoop(3);
+
+        owners.getFirst().close();
+        runJoinLoop(30);
+
+        assertThat(fleet.getTotals().getMissingStandbyShardCount())
+                .as("shards without a standby")
+                .isLessThanOrEqualTo(1);
+    }
+
+    /** The worker's maximum of one shard limits what its restarts disturb. */
+    private void runJoinLoop(int joinCount) {
+        for (int count = 0; count < joinCount; count++) {
+            Member restarting = fleet.join(fleet.createPlainJoin("restarting").setMaxShards(1));
+            fleet.runFor(500);
+            restarting.close();
+            fleet.runFor(500);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("Probation ends after the length of the backoff, while the trial preparation still runs")
+    void workerWhosePreparationsFailSlowlyIsAskedForOneShardAtATime() {
+        fleet.start(1, fleet::createPreparingJoin);
+        fleet.warmUpMillis = 6000;
+        Member broken = fleet.join(fleet.createPreparingJoin("broken"));
+        broken.failsToPrepare = _ -> true;
+        fleet.runFor(fleet.warmUpMillis + 800);
+
+        for (int step = 0; step < 300; step++) {
+            fleet.runFor(100);
+            assertThat(broken.preparationIds.size()).as("running preparations").isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("The quota of releases grows only after a round of over 100 ms")
+    void leaveWithPreparedStandbysAndShortReleasesEndsWithinEightSeconds() {
+        long releaseMillis = 60;
+        fleet.shardCount = 512;
+        fleet.configure(1, 0);
+        Member leaving = fleet.start(2, fleet::createPreparingJoin).getFirst();
+        fleet.runFor(SETTLE_MILLIS);
+        leaving.ignoresReleaseRequests = true;
+
+        leaving.startLeaving();
+        for (long elapsedMillis = 0; elapsedMillis < 8000; elapsedMillis += releaseMillis) {
+            fleet.runFor(releaseMillis);
+            listRequestedReleases(leaving)
+                    .forEach(shard -> leaving.resignShard(shard, ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED));
+        }
+
+        assertThat(leaving.grants.size()).as("remaining shards").isZero();
+    }
+
+    @Test
+    @ExpectedFailure("A successor that does not prepare has its predecessor release all shards at once")
+    void moveLimitBoundsATakeoverWithoutPreparations() {
+        fleet.configure(0, 2);
+        Member predecessor = fleet.start(1).getFirst();
+        predecessor.ignoresReleaseRequests = true;
+
+        fleet.join(fleet.createJoin("w0"));
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(listRequestedReleases(predecessor).size())
+                .as("running releases")
+                .isEqualTo(2);
+        assertThat(predecessor.replacedMemberId)
+                .as("a client that learns of its replacement releases all shards")
+                .isZero();
+    }
+}

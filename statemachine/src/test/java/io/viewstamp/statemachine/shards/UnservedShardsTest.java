@@ -1,0 +1,96 @@
+package io.viewstamp.statemachine.shards;
+
+import static io.viewstamp.statemachine.TestFleet.BATCH_MILLIS;
+import static io.viewstamp.statemachine.TestFleet.TTL_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ProcessIdentity;
+import io.viewstamp.protocol.ShardResignReason;
+import io.viewstamp.statemachine.TestFleet;
+import io.viewstamp.statemachine.TestFleet.Member;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No shard may stay unserved while a worker could serve it. See journal/bugs/open-planner-and-overload-bugs.md. */
+class UnservedShardsTest {
+    private final TestFleet fleet = new TestFleet(30);
+
+    private JoinShardSetRequest.Builder createProcessJoin(long processNumber) {
+        return fleet.createPreparingJoin("pod")
+                .setProcess(ProcessIdentity.newBuilder().setId(processNumber).setNumber(processNumber));
+    }
+
+    @Test
+    @ExpectedFailure("A reinstated predecessor's worker keeps the process identity of the failed successor")
+    void reinstatedPredecessorJoinsAgainAfterItsSessionExpires() {
+        Member predecessor = fleet.join(createProcessJoin(1));
+        fleet.runFor(BATCH_MILLIS);
+        Member successor = fleet.join(createProcessJoin(2));
+        successor.failsToPrepare = _ -> true;
+        fleet.runFor(BATCH_MILLIS);
+        successor.close();
+        fleet.runFor(BATCH_MILLIS);
+
+        predecessor.crash();
+        fleet.runFor(2 * TTL_MILLIS);
+
+        assertThat(fleet.getJoinFailure(createProcessJoin(1))).isEqualTo(Failure.getDefaultInstance());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedFailure("The planner compares a maximum with the assigned shards, and the grant with the owned ones")
+    void ownerlessShardsDoNotWaitForOtherPreparationsAtTheMaximum(boolean failsToPrepare) {
+        int maxShards = 10;
+        List<Member> owners =
+                fleet.start(3, name -> fleet.createPreparingJoin(name).setMaxShards(maxShards));
+        fleet.warmUpMillis = 10_000;
+        Member added = fleet.join(fleet.createPreparingJoin("added").setMaxShards(maxShards));
+        added.failsToPrepare = _ -> failsToPrepare;
+        fleet.runFor(BATCH_MILLIS);
+
+        owners.getFirst().close();
+        fleet.runFor(failsToPrepare ? 90_000 : BATCH_MILLIS);
+
+        assertThat(fleet.getOwners().size()).as("owned shards").isEqualTo(fleet.shardCount);
+    }
+
+    @Test
+    @ExpectedFailure("A declined shard moves only if the spread stays as even, which equal counts rule out")
+    void declinedShardMovesInABalancedSet() {
+        fleet.shardCount = 6;
+        Member owner = fleet.start(2).stream()
+                .filter(member -> 2 * member.grants.size() >= fleet.shardCount)
+                .findFirst()
+                .orElseThrow();
+        int shard = owner.getShards().getFirst();
+
+        owner.resignShard(shard, ShardResignReason.SHARD_RESIGN_REASON_DECLINED);
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(fleet.getOwners().get(shard)).isNotNull().isNotEqualTo(owner.workerName);
+    }
+
+    /** The standby process has the lowest number, but its first join is the last. */
+    @Test
+    @ExpectedFailure("Processes are ordered by their numbers if both have one, and by their first joins otherwise")
+    void earliestProcessDoesNotDisplaceOneThatStartedDuringACatalogOutage() {
+        fleet.join(createOrderedJoin(2, 2));
+        fleet.join(createOrderedJoin(3, 0));
+
+        assertThat(fleet.getJoinFailure(createOrderedJoin(1, 1))).isNotEqualTo(Failure.getDefaultInstance());
+    }
+
+    private JoinShardSetRequest.Builder createOrderedJoin(long processId, long processNumber) {
+        return fleet.createJoin("pod")
+                .setProcess(ProcessIdentity.newBuilder()
+                        .setId(processId)
+                        .setNumber(processNumber)
+                        .setStartGeneration(fleet.group.commitNumber));
+    }
+}

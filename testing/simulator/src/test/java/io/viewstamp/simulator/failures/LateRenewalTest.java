@@ -1,0 +1,143 @@
+package io.viewstamp.simulator.failures;
+
+import static io.viewstamp.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.simulator.runtime.CpuCosts;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Live workers with a TTL of 2 s, whose renewals wait for other work. See journal/bugs/open-planner-and-overload-bugs.md. */
+class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
+    private static final Duration TTL = Duration.ofSeconds(2);
+    private static final String SHARD_SET = "routes";
+    private static final int SHARD_COUNT = 6000;
+
+    /** Lets a few workers saturate a node as thousands do a real one. */
+    private static final long SLOWDOWN_FACTOR = 600;
+
+    private static final int CLUSTER_COUNT = 10;
+
+    private int lostGrantCount;
+
+    @Override
+    public void onAcquired(int shard, long token) {}
+
+    @Override
+    public void onReleased(int shard, LossReason reason) {
+        lostGrantCount += reason == LossReason.DEADLINE_PASSED ? 1 : 0;
+    }
+
+    /** A cluster's latencies and buffer sizes decide whether it shows a bug. The first one that does ends the test. */
+    private void runOnClusters(Runnable check) {
+        for (int index = 0; index < CLUSTER_COUNT; index++) {
+            lostGrantCount = 0;
+            cluster = ScriptedCluster.startInitialized(3, CLUSTER_COUNT * seed + index);
+            connectClient();
+            check.run();
+        }
+    }
+
+    private void startWorkers(String prefix, int workerCount, int shardCount) {
+        IntStream.range(0, workerCount).forEach(index -> startWorker(prefix + index, shardCount));
+    }
+
+    private ScriptedClient startWorker(String host, int shardCount) {
+        ScriptedClient worker = new ScriptedClient(cluster, host);
+        Session session = worker.await(worker.namespace.openSessionAsync(TTL));
+        worker.await(session.joinShardSetAsync(SHARD_SET, shardCount, host, ShardOptions.defaults(), this));
+        return worker;
+    }
+
+    private void slowDownNodes() {
+        cluster.getNodeNames()
+                .forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(SLOWDOWN_FACTOR)));
+    }
+
+    @Test
+    @ExpectedFailure("Each lost grant costs a resignation and a new grant, which make further renewals late")
+    void lossesEndSoonAfterAPauseOfAllNodes() {
+        runOnClusters(this::checkPause);
+    }
+
+    private void checkPause() {
+        startWorkers("worker", 30, SHARD_COUNT);
+        cluster.runForMillis(5_000);
+        slowDownNodes();
+        cluster.runForMillis(2_000);
+
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).pause(3_000));
+        cluster.runForMillis(13_000);
+        lostGrantCount = 0;
+        cluster.runForMillis(10_000);
+
+        assertThat(lostGrantCount)
+                .as("grants lost later than 10 s after the pause")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "The planner starts handoffs without regard to those in flight, and their resignations delay renewals")
+    void scaleOutCostsNoGrant() {
+        runOnClusters(this::checkScaleOut);
+    }
+
+    private void checkScaleOut() {
+        startWorkers("initial", 4, SHARD_COUNT);
+        cluster.runForMillis(5_000);
+        slowDownNodes();
+
+        startWorkers("added", 26, SHARD_COUNT);
+        cluster.runForMillis(15_000);
+
+        assertThat(lostGrantCount).as("lost grants").isZero();
+    }
+
+    @Test
+    @ExpectedFailure("The client reports a grant that arrives while its renewals are late as a failed acquisition")
+    void workerWhoseRenewalsAreLateDoesNotBackOff() {
+        runOnClusters(this::checkLateAcknowledgements);
+    }
+
+    private void checkLateAcknowledgements() {
+        ScriptedClient worker = startWorker("late", 4);
+        cluster.runForMillis(5_000);
+
+        cluster.getNodeNames().forEach(node -> cluster.network.delayLink(node, worker.host, 3 * SECOND, 60 * SECOND));
+
+        for (int second = 0; second < 60; second++) {
+            cluster.runForMillis(1_000);
+            assertThat(client.await(client.namespace.getShardSetAsync(SHARD_SET))
+                            .getMembersList())
+                    .allSatisfy(member ->
+                            assertThat(member.getFailureCount()).as("backoffs").isZero());
+        }
+    }
+
+    /** Each connection has its own rate, so only the one with the large write stalls, as behind a path MTU black hole. */
+    @Test
+    @ExpectedFailure("Renewals wait behind a stalled Prepare, while the heartbeats pass on their own connection")
+    void linksThatStallOnALargeWriteCostNoGrant() {
+        startCluster();
+        Leadership leadership = client.await(
+                client.await(client.namespace.openSessionAsync(TTL)).campaignAsync(ScriptedClient.ELECTION, ""));
+        ScriptedClient writer = new ScriptedClient(cluster, "writer");
+        writer.put("key", "");
+        backups.forEach(backup -> cluster.network.limitConnectionRate(primary, backup, 100_000));
+        cluster.runForMillis(10_000);
+
+        var _ = writer.namespace.putAsync("key", "v".repeat(1_000_000));
+        cluster.runForMillis(2 * TTL.toMillis());
+
+        assertThat(leadership.isLeader()).isTrue();
+    }
+}
