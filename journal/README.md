@@ -12,6 +12,8 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Shard sets
 
 - [Ordering the processes of an instance id](decisions/process-order.md)
+- [Releases at the deadline, in the Java client](decisions/release-at-deadline.md)
+- [When the Go, Python and Node clients start a release](decisions/release-start.md)
 - [Shard assignment for deploys](decisions/shard-assignment.md)
 - [Shard balancing](decisions/shard-balancing.md)
 - [Shard callbacks: one queue and one deadline](decisions/shard-callbacks.md)
@@ -59,6 +61,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [What the etcd API must assume of its clients](decisions/etcd-client-assumptions.md)
 - [What real etcd consumers needed](decisions/etcd-consumers.md)
 - [Importing a running etcd](decisions/etcd-import.md)
+- [When a failed etcd Lock may withdraw its key](decisions/etcd-key-adoption.md)
 - [Idle etcd watches](decisions/idle-etcd-watches.md)
 - [Release tickets](decisions/release-tickets.md)
 - Experiment: [The etcd API under etcdctl check perf](experiments/etcd-throughput.md)
@@ -66,6 +69,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Replication, storage and recovery
 
 - [Clean shutdown](decisions/clean-shutdown.md)
+- [Faults outside the model](decisions/fault-model-limits.md)
 - [How a read is confirmed](decisions/read-rounds.md)
 - [Faults during a reconfiguration can give the faulty nodes a majority](decisions/reconfiguration-to-faulty-majority.md)
 - [Renewals pay per link](decisions/renewal-batches.md)
@@ -109,6 +113,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 ## Memory, disks and overload
 
 - [Budgets of memory, disk and buffers](decisions/budgets.md)
+- [What a node may load](decisions/load-limits.md)
 - [Logged allocations, receive windows and unloaded members](decisions/memory-allocations.md)
 - [Overload](decisions/overload.md)
 - Experiment: [Two suspected leaks of disk space](experiments/full-disk-leads.md)
