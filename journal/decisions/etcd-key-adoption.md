@@ -14,6 +14,7 @@ A [release ticket](release-tickets.md) cannot order the withdrawal. Its proof ne
 2. **A call that names a waiting key adopts it**, and the withdrawal excludes adopted keys. The state is two spare bits of the key's record, so it needs no table, heap or cleanup,
    takes no revision, and survives checkpoints and view changes. A transaction adopts at its execution. A read of a waiting key that a Lock wrote is refused, and its node logs an adoption and reads again.
 3. **A Lock confirms with a PING that it is not cancelled before it writes.** Otherwise a call that a paused node reads late would take a free lock, and rule 1 would keep it.
+   Meanwhile it [reads from the namespace](../bugs/etcd-lock-written-after-outage.md), so that a call which ends during an outage writes nothing.
 
 This replaces the walk over a transaction's result with its second write and its `DATA_LOSS` case. The rewrite of the Go client's recipe remains only below feature level 5, for the withdrawals of 0.4.0 nodes.
 

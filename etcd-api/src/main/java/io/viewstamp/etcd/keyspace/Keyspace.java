@@ -62,6 +62,7 @@ public final class Keyspace {
     private final AtomicInteger knownFeatureLevel;
 
     private @Nullable IsolationDetector isolationDetector;
+    private @Nullable AvailabilityProbe availabilityProbe;
 
     public Keyspace(EventLoop loop, Admin admin, Namespace namespace, ClusterStatus status, String nodeName) {
         this(loop, admin, namespace, status.getClusterId(), computeMemberId(nodeName), new AtomicInteger());
@@ -114,6 +115,13 @@ public final class Keyspace {
             isolationDetector = new IsolationDetector(this);
         }
         return isolationDetector;
+    }
+
+    public AvailabilityProbe getAvailabilityProbe() {
+        if (availabilityProbe == null) {
+            availabilityProbe = new AvailabilityProbe(this);
+        }
+        return availabilityProbe;
     }
 
     /** Returns a view that stops retrying at {@code deadline}, if that is nearer than {@link #TIMEOUT}. */

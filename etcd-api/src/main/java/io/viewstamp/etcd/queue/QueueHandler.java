@@ -68,9 +68,10 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
             continueWith(grant, granted -> joinQueue(queueName, granted.getId(), value));
             return;
         }
-        // The first key of a queue is never withdrawn, so a call that arrives after its cancellation must not create
-        // one.
+        // The first key of a queue is never withdrawn, so a call must not create one if it is cancelled before it
+        // arrives, or during an outage.
         writeUnlessCancelled(
+                keyspace.getAvailabilityProbe().confirmAvailability(),
                 PutRequest.newBuilder()
                         .setKey(QueueCalls.getCandidateKey(name, lease))
                         .setValue(value)
@@ -79,11 +80,13 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 Compare.newBuilder().setModRevision(0));
     }
 
-    private void writeUnlessCancelled(PutRequest.Builder put, Compare.Builder condition) {
+    private void writeUnlessCancelled(
+            CompletableFuture<?> availability, PutRequest.Builder put, Compare.Builder condition) {
         CompletableFuture<Boolean> confirmation = call.getConnection()
                 .openReleases
                 .runAfterReleases(
-                        keyspace.getName(), Command.newBuilder().setPut(put).build(), call::confirmNotCancelled);
+                        keyspace.getName(), Command.newBuilder().setPut(put).build(), call::confirmNotCancelled)
+                .thenCombine(availability, (isOpen, _) -> isOpen);
         call.retainRequestDuring(confirmation);
         continueWith(confirmation, _ -> writeCandidate(put, condition));
     }
@@ -118,7 +121,7 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                         Compare.Builder next = condition.getModRevision() == 0
                                 ? Compare.newBuilder().setModRevision(current.getModRevision())
                                 : Compare.newBuilder().setCreateRevision(current.getCreateRevision());
-                        writeUnlessCancelled(put, next);
+                        writeUnlessCancelled(CompletableFuture.completedFuture(result), put, next);
                         return;
                     }
                     candidate = stored.getFirst();

@@ -23,6 +23,7 @@ import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.protocol.Response;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -114,6 +115,7 @@ class QueueBudgetTest {
                 .setLease(1)
                 .setValue(ByteString.copyFrom(new byte[VALUE_BYTES]))
                 .build());
+        nativeCalls.remove().complete(Response.getDefaultInstance());
         connection.onPingAcknowledged(
                 ByteBuffer.wrap("viewstmp".getBytes(US_ASCII)).getLong());
     }

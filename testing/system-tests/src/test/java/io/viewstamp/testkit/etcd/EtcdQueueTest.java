@@ -227,6 +227,19 @@ class EtcdQueueTest extends EtcdClusterTest {
     }
 
     @Test
+    void lockThatFailsDuringAnOutageTakesNoFreeLock() {
+        Etcd.LockRequest request = createLockRequest();
+        isolateBackup();
+        assertThatThrownBy(client.callAsync(EtcdMethods.LOCK, request, Duration.ofSeconds(1))::join)
+                .hasMessageContaining("DEADLINE_EXCEEDED");
+        cluster.removeFaults();
+        cluster.waitUntilHealthy();
+        waitForDelayedCalls();
+
+        assertThat(keys.list("lock/").entries()).isEmpty();
+    }
+
+    @Test
     void repeatedAcquisitionKeepsItsKeyAndItsResponses() {
         long lease = client.grantLease(600);
         Etcd.TxnRequest acquisition = createAcquisition(copyFromUtf8("lock/" + Long.toHexString(lease)), lease);
