@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,6 +46,9 @@ public final class RequestThrottle {
     private final Consumer<OpenRequest> output;
     private final SequencedMap<Object, Backlog> backlogsByClient = new LinkedHashMap<>();
 
+    /** The clients that owe tokens and have no waiting request. They pay only while no request waits. */
+    private final SequencedMap<Object, Backlog> idleDebtsByClient = new LinkedHashMap<>();
+
     /** 0 without a limit. */
     private long requestsPerSecond;
 
@@ -68,7 +72,7 @@ public final class RequestThrottle {
     }
 
     public boolean isIdle() {
-        return backlogsByClient.isEmpty();
+        return backlogsByClient.isEmpty() && idleDebtsByClient.isEmpty();
     }
 
     /** Returns false if every request may bypass this throttle. */
@@ -77,7 +81,9 @@ public final class RequestThrottle {
     }
 
     public void addRequest(OpenRequest request, Object client) {
-        backlogsByClient.computeIfAbsent(client, _ -> new Backlog()).requests.add(new WaitingRequest(request, true));
+        Backlog backlog = backlogsByClient.computeIfAbsent(
+                client, _ -> Objects.requireNonNullElseGet(idleDebtsByClient.remove(client), Backlog::new));
+        backlog.requests.add(new WaitingRequest(request, true));
         admitRequests();
     }
 
@@ -87,19 +93,27 @@ public final class RequestThrottle {
      */
     public boolean tryDelayUnlimitedRequest(OpenRequest request, Object client) {
         Backlog backlog = backlogsByClient.get(client);
-        if (backlog == null || backlog.requests.isEmpty()) {
+        if (backlog == null) {
             return false;
         }
         if (backlog.owedTokenCount > 0) {
             backlog.requests.add(new WaitingRequest(request, false));
             return true;
         }
+        backlogsByClient.remove(client);
         while (!backlog.requests.isEmpty()) {
             WaitingRequest waiting = backlog.requests.remove();
             backlog.owedTokenCount += waiting.needsToken() ? 1 : 0;
             output.accept(waiting.open());
         }
+        retainDebt(client, backlog);
         return false;
+    }
+
+    private void retainDebt(Object client, Backlog emptyBacklog) {
+        if (emptyBacklog.owedTokenCount > 0) {
+            idleDebtsByClient.put(client, emptyBacklog);
+        }
     }
 
     /** Takes the tokens for requests that were admitted without one. */
@@ -119,17 +133,16 @@ public final class RequestThrottle {
     public void tick() {
         admitRequests();
         long nowNanos = clock.getAsLong();
-        for (Iterator<Backlog> backlogs = backlogsByClient.values().iterator(); backlogs.hasNext(); ) {
-            Backlog backlog = backlogs.next();
-            if (backlog.requests.isEmpty()) {
-                continue;
-            }
+        for (Iterator<Map.Entry<Object, Backlog>> backlogs =
+                        backlogsByClient.entrySet().iterator();
+                backlogs.hasNext(); ) {
+            Map.Entry<Object, Backlog> entry = backlogs.next();
+            Backlog backlog = entry.getValue();
             OpenRequest first = backlog.requests.getFirst().open();
             // The writes behind a refused one would be out of order.
             if (nowNanos - first.arrivalNanos > Math.min(MAX_WAIT_NANOS, first.getTimeoutNanos() / 2)) {
-                if (backlog.owedTokenCount == 0) {
-                    backlogs.remove();
-                }
+                retainDebt(entry.getKey(), backlog);
+                backlogs.remove();
                 Failure refusal = createRefusal(nowNanos);
                 while (!backlog.requests.isEmpty()) {
                     OpenRequest request = backlog.requests.remove().open();
@@ -140,9 +153,9 @@ public final class RequestThrottle {
     }
 
     private void admitRequests() {
-        while (!backlogsByClient.isEmpty()
-                && (requestsPerSecond == 0 || fullNanos - clock.getAsLong() <= BURST_NANOS)) {
-            Map.Entry<Object, Backlog> turn = backlogsByClient.pollFirstEntry();
+        while (!isIdle() && (requestsPerSecond == 0 || fullNanos - clock.getAsLong() <= BURST_NANOS)) {
+            Map.Entry<Object, Backlog> turn =
+                    (backlogsByClient.isEmpty() ? idleDebtsByClient : backlogsByClient).pollFirstEntry();
             Backlog backlog = turn.getValue();
             if (backlog.owedTokenCount > 0) {
                 backlog.owedTokenCount--;
@@ -153,7 +166,9 @@ public final class RequestThrottle {
                 } while (!backlog.requests.isEmpty()
                         && !backlog.requests.getFirst().needsToken());
             }
-            if (backlog.owedTokenCount > 0 || !backlog.requests.isEmpty()) {
+            if (backlog.requests.isEmpty()) {
+                retainDebt(turn.getKey(), backlog);
+            } else {
                 backlogsByClient.put(turn.getKey(), backlog);
             }
         }

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.Test;
 class NamespaceLimitsTest extends ScriptedFailureTest {
     private static final int RATE = 200;
     private static final int DURATION_SECONDS = 10;
+    private static final int LOW_RATE = 20;
+    private static final int JOB_SECONDS = 2;
 
     /** The pipeline in which the etcd API sends the reads that no rate limits. */
     private static final int LEASE_PIPELINE_INDEX = 3;
@@ -72,6 +75,41 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
                 .isBetween(RATE * 9 / 10, RATE * 11 / 10);
         assertThat(List.of(queueLoad, lightLoad))
                 .allMatch(load -> load.getSuccessCount() / DURATION_SECONDS > RATE / 3);
+    }
+
+    @Test
+    void debtsOfIdleClientsStarveNoOtherClient() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
+        runJobs();
+
+        ClosedLoop load = new ClosedLoop(4, () -> client.namespace.putAsync("key", ""));
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat(load.getSuccessCount() / DURATION_SECONDS).isBetween(LOW_RATE * 8 / 10, LOW_RATE * 12 / 10);
+    }
+
+    @Test
+    @ExpectedFailure("The first deletion of each client takes its waiting puts past the write rate")
+    void newClientsThatDeleteKeysObeyTheWriteRate() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
+
+        assertThat(runJobs()).isLessThanOrEqualTo(2L * JOB_SECONDS * LOW_RATE);
+    }
+
+    /** New clients each send puts and then a deletion. Returns the number of puts that succeed within {@link #JOB_SECONDS}. */
+    private long runJobs() {
+        List<CompletableFuture<Long>> puts = new ArrayList<>();
+        for (int jobIndex = 0; jobIndex < 20; jobIndex++) {
+            ScriptedClient job = new ScriptedClient(cluster, "job" + jobIndex);
+            for (int putIndex = 0; putIndex < 15; putIndex++) {
+                puts.add(job.namespace.putAsync("job", ""));
+            }
+            var _ = job.namespace.deleteAsync("job");
+        }
+        cluster.runForMillis(JOB_SECONDS * 1000L);
+        return puts.stream().filter(put -> put.state() == Future.State.SUCCESS).count();
     }
 
     @Test
