@@ -37,8 +37,9 @@ public record RemedyPlan(int newNodeCount, List<String> outdatedNodes, List<Stri
                 .toList();
         boolean recoversCatalog = needsForce(catalog) && remedied.contains(catalog);
         List<String> declarations = remedied.stream()
-                .filter(group -> !needsForce(group) && !needsConfirmation(group))
+                .filter(group -> !needsForce(group))
                 .flatMap(group -> Stream.of(group.getRemedy().split(" && ", -1)))
+                .filter(command -> !command.equals(CONFIRMATION_COMMAND))
                 .distinct()
                 .toList();
         List<String> removals = selectRemovedNodes(status, recoversCatalog, forcedNamespaces).stream()
@@ -130,7 +131,7 @@ public record RemedyPlan(int newNodeCount, List<String> outdatedNodes, List<Stri
     }
 
     static boolean needsConfirmation(NamespaceStatus group) {
-        return group.getRemedy().equals(CONFIRMATION_COMMAND);
+        return group.getRemedy().startsWith(CONFIRMATION_COMMAND);
     }
 
     static boolean needsForce(NamespaceStatus group) {

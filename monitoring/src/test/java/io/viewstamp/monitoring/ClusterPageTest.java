@@ -165,6 +165,19 @@ class ClusterPageTest {
     }
 
     @Test
+    void confirmationInACombinedRemedyIsListedOnceAndWithItsCondition() {
+        ClusterStatus.Builder status = createCluster("alive", "alive", "dead", "alive", "dead")
+                .setCatalog(createGroup("_catalog", "n3", "unreachable")
+                        .setServing(false)
+                        .setWaitingFor("n3 to return: confirm only if no partition exists")
+                        .setRemedy("viewstamp confirm-restart && viewstamp node remove n3 --lost"));
+
+        assertThat(renderPage(status, "")).containsSubsequence("only if no partition exists", "confirm-restart");
+        assertThat(Problem.listProblems(status.build()).getFirst().commands())
+                .containsExactly("viewstamp confirm-restart", "viewstamp node remove n3 --lost");
+    }
+
+    @Test
     void removedNodeIsNeitherCountedNorLoading() {
         ClusterStatus.Builder status =
                 createCluster("alive", "removed").addNamespaces(createGroup("orders", "n2", "unreachable"));

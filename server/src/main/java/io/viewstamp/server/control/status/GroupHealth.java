@@ -8,6 +8,7 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.control.cluster.Capacities;
 import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives from a survey whether a group serves and, if it does not, what it waits for. */
 public final class GroupHealth {
+    private static final String CONFIRMATION_COMMAND = "viewstamp confirm-restart";
+    private static final String CONFIRMATION_CONDITION =
+            "only if nobody has run a forced recovery since these members stopped";
     private static final Comparator<ReplicaState> VIEW_ORDER =
             Comparator.comparingLong(ReplicaState::getEpoch).thenComparingLong(ReplicaState::getView);
 
@@ -120,9 +124,9 @@ public final class GroupHealth {
                 if (primary.getUnconfirmed()) {
                     status.setWaitingFor(
                                     "a reply from every node: its members have restarted, and must learn whether a forced"
-                                            + " recovery has replaced it; start the absent nodes or heal the network; run the remedy"
-                                            + " only if nobody has run a forced recovery since these members stopped")
-                            .setRemedy(primary.getConfirmationOverdue() ? "viewstamp confirm-restart" : "");
+                                            + " recovery has replaced it; start the absent nodes or heal the network; run the remedy "
+                                            + CONFIRMATION_CONDITION)
+                            .setRemedy(primary.getConfirmationOverdue() ? CONFIRMATION_COMMAND : "");
                 } else if (!context.directory()
                         .getSuccessorIds(descriptor.groupId())
                         .isEmpty()) {
@@ -247,6 +251,7 @@ public final class GroupHealth {
                     .setRemedy(absent.stream()
                             .map(node -> "viewstamp node remove " + node + " --lost")
                             .collect(Collectors.joining(" && ")));
+            addCatalogConfirmation(status);
         } else {
             status.setWaitingFor(
                             absentNames + " to return: no majority with state is reachable; the remedy may lose writes,"
@@ -260,6 +265,23 @@ public final class GroupHealth {
             status.setWaitingFor(
                     status.getWaitingFor() + "; the recovered catalog can refuse the remedy until you start or remove "
                             + String.join(", ", awaitedNodes));
+        }
+    }
+
+    /** The loss declarations replace only the replies of members, and a restarted catalog waits for the other nodes too. */
+    private void addCatalogConfirmation(NamespaceStatus.Builder status) {
+        List<String> absentNodes = context.getNodeNames().stream()
+                .filter(node -> !members.contains(node) && !survey.hasReplied(node))
+                .toList();
+        if (ControlPlane.isCatalogGroup(descriptor.groupId())
+                && !absentNodes.isEmpty()
+                && members.stream()
+                        .map(replicas::get)
+                        .filter(Objects::nonNull)
+                        .allMatch(ReplicaState::getConfirmationOverdue)) {
+            status.setWaitingFor(status.getWaitingFor() + "; its restarted members also wait for a reply from "
+                            + String.join(", ", absentNodes) + ", so run it " + CONFIRMATION_CONDITION)
+                    .setRemedy(CONFIRMATION_COMMAND + " && " + status.getRemedy());
         }
     }
 

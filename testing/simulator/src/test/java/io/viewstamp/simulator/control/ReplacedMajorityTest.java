@@ -7,6 +7,8 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A majority of all nodes restarts, and cannot reach the nodes that may have replaced its groups. */
 class ReplacedMajorityTest {
@@ -105,6 +107,29 @@ class ReplacedMajorityTest {
     void majorityServesOnceTheAbsentNodeIsDeclaredLost() {
         restartWithoutThirdNode();
 
+        cluster.run("n1", Requests.remove("n3", true));
+
+        assertService();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "n1 n2 n4, viewstamp confirm-restart && viewstamp node remove n3 --lost",
+        "n1 n2 n4 n5, viewstamp node remove n3 --lost"
+    })
+    void remedyAfterAPowerLossConfirmsTheRestartOnlyIfAFurtherNodeIsAbsent(String nodes, String expectedRemedy) {
+        startCluster(5);
+        cluster.getNodeNames().stream().map(cluster::getNode).forEach(node -> {
+            node.kill();
+            node.disk.losePower();
+        });
+        List.of(nodes.split(" ", -1)).forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.getStatus("n1").getCatalog().getRemedy()).isEqualTo(expectedRemedy);
+        if (expectedRemedy.contains("confirm-restart")) {
+            cluster.run("n1", Requests.confirmRestart());
+        }
         cluster.run("n1", Requests.remove("n3", true));
 
         assertService();
