@@ -140,6 +140,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [Single calls](experiments/calls.md)
 - Experiment: [Capacity](experiments/capacity.md)
 - Experiment: [Changes before the first release](experiments/changes-before-first-release.md)
+- Experiment: [What the fixes of full nodes and of the etcd API cost](experiments/cost-of-fixes-after-0.4.0.md)
 - Experiment: [What the fixes of 0.3.0 cost](experiments/cost-of-fixes.md)
 - Experiment: [What the root-cause designs of 0.4.0 cost](experiments/cost-of-root-cause-designs.md)
 - Experiment: [Figures of earlier builds](experiments/earlier-figures.md)

@@ -165,6 +165,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A late etcd release deletes a lock of any name or form, or one of a busy lease](etcd-late-release-of-any-lock.md)
 - [A delayed LeaseRevoke or nested transaction gives an etcd lock a second holder](etcd-late-revocation.md)
 - [A delayed Unlock gives an etcd lock a second holder](etcd-late-unlock.md)
+- [A Lock that had failed during an outage took the lock afterwards](etcd-lock-written-after-outage.md)
 - [etcd observers share one watch limit, and then skip leaders](etcd-observers-share-watch-limit.md)
 - [An etcd Proclaim fails during an acquisition delay](etcd-proclaim-refused-during-release.md)
 - [etcd transactions with a range deletion fail each other and block other writers](etcd-range-transactions-starve.md)
@@ -262,6 +263,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [The successor of a removed node stayed removed if its clock was behind](replacement-node-stays-removed.md)
 - [A sick backup ended its reads again after each suspicion of its primary](sick-backup-ends-reads-repeatedly.md)
 - [`split-heal` missed its limit of 3 s](slow-agreement-after-split.md)
+- [The write rate debts of idle clients starved the others](write-debts-starve-other-clients.md)
 
 ## Deletion, restore and forced recovery
 
@@ -444,6 +446,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [An intermediate certificate expires without a warning](intermediate-expires-unannounced.md)
 - [Kubernetes updated beside an unready pod, and routed to a dead one](kubernetes-ignores-unready-pod.md)
 - [Every command of the printed remedy failed after three of five nodes were lost](printed-remedies-fail.md)
+- [The printed remedy omitted `confirm-restart` after a power loss](remedy-omits-confirmation.md)
 - [A stalled survivor was not always named](stalled-survivor-is-not-named.md)
 - [`status` asked to upgrade removed nodes](status-asks-to-upgrade-removed-nodes.md)
 - [Status offered a forced recovery while members only had stalled disks](status-offers-recovery-for-slow-disks.md)
