@@ -19,6 +19,7 @@ import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.client.internal.request.ResponseFuture;
+import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.BackupSource;
@@ -57,7 +58,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -149,13 +152,17 @@ public final class DefaultAdmin implements Admin {
 
     @Override
     public AdminResponse call(AdminRequest.Builder request) {
+        checkNodeLevels(request);
+        return Admin.super.call(request);
+    }
+
+    private void checkNodeLevels(AdminRequest.Builder request) {
         if (request.hasLockWait() && !LockWaits.isWaived(request)) {
             requireLockWaitSupport();
         }
         if (!Configurations.isEmpty(request.getCreateNamespace().getConfiguration())) {
             requireNodeLevel(getLocalStatus(), "a namespace with a configuration", FeatureLevel.CONFIGURATIONS);
         }
-        return Admin.super.call(request);
     }
 
     /** The client checks the feature levels, because a node of an earlier release would ignore the new fields of a request. */
@@ -326,17 +333,15 @@ public final class DefaultAdmin implements Admin {
             requireNodeLevel(getLocalStatus(), "a restore of shard sets", FeatureLevel.STORED_SETTINGS);
         }
         progress.accept(new BackupProgress(total.revision(), 0, 0));
-        long groupId = call(createRequest(lockWait)
-                        .setCreateNamespace(CreateNamespaceRequest.newBuilder()
-                                .setNamespace(name)
-                                .setReplicaCount(replicaCount)
-                                .setQuotaBytes(chooseQuotaBytes(verified))
-                                .setConfiguration(chooseConfiguration(verified))
-                                .setRestore(true)
-                                .setRestoredKeyCount(total.keyCount())
-                                .setRestoredBytes(total.byteCount())))
-                .getRoute()
-                .getGroupId();
+        long groupId = createRestoredGroup(createRequest(lockWait)
+                .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                        .setNamespace(name)
+                        .setReplicaCount(replicaCount)
+                        .setQuotaBytes(chooseQuotaBytes(verified))
+                        .setConfiguration(chooseConfiguration(verified))
+                        .setRestore(true)
+                        .setRestoredKeyCount(total.keyCount())
+                        .setRestoredBytes(total.byteCount())));
         try {
             BackupFile.Summary imported = importKeys(name, groupId, file, total, progress);
             call(finishRequest.setFinishRestore(FinishRestoreRequest.newBuilder()
@@ -345,13 +350,37 @@ public final class DefaultAdmin implements Admin {
                     .setBackupRevision(total.revision())
                     .setSource(imported.source())));
         } catch (IOException | RuntimeException e) {
-            // After an unknown outcome, the restore may still finish.
-            if (!(e instanceof OutcomeUnknownException) || !finishRequest.hasFinishRestore()) {
+            // After an unknown outcome, the restore may still finish. An interrupt can precede the request to finish.
+            if (!(e instanceof OutcomeUnknownException)
+                    || !finishRequest.hasFinishRestore()
+                    || Thread.currentThread().isInterrupted()) {
                 abortRestore(name, groupId, e);
             }
             throw e;
         }
         return total;
+    }
+
+    /** Returns the id of the new group. An abort needs that id, so an interrupt does not cancel the creation at once. */
+    private long createRestoredGroup(AdminRequest.Builder request) {
+        checkNodeLevels(request);
+        CompletableFuture<AdminResponse> creation = IoThreads.startBlockingCall(() -> callAsync(request.build()));
+        try {
+            return Blocking.call(creation::copy).getRoute().getGroupId();
+        } catch (OutcomeUnknownException e) {
+            if (Thread.currentThread().isInterrupted()) {
+                try {
+                    // Unlike get, join ignores the interrupt.
+                    Route route = creation.orTimeout(ABORT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                            .join()
+                            .getRoute();
+                    abortRestore(request.getCreateNamespace().getNamespace(), route.getGroupId(), e);
+                } catch (CompletionException failure) {
+                    e.addSuppressed(failure);
+                }
+            }
+            throw e;
+        }
     }
 
     /** The chosen nodes belong to the backup's cluster. */

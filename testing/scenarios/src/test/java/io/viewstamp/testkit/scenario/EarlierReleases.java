@@ -17,11 +17,14 @@ final class EarlierReleases {
 
     private EarlierReleases() {}
 
-    /** Returns a built checkout of {@code version}. Synchronized, because Maven does not lock its local repository. */
+    /** Returns a built checkout of {@code version}, once per {@code directory}. Synchronized, because Maven does not lock its local repository. */
     static synchronized Path buildRelease(String version, Path directory) throws IOException, InterruptedException {
         String builtReleases = System.getProperty("viewstamp.releases");
         if (builtReleases != null) {
             return Path.of(builtReleases, version);
+        }
+        if (Files.exists(directory.resolve(version))) {
+            return directory.resolve(version);
         }
         String commit = COMMITS_BY_VERSION.get(version);
         Path log = directory.resolve("build.log");

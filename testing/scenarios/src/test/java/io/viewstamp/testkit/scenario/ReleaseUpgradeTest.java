@@ -1,12 +1,14 @@
 package io.viewstamp.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.viewstamp.client.Admin;
+import io.viewstamp.client.LockWait;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
@@ -17,6 +19,7 @@ import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.scenario.run.ClusterObserver;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -26,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -37,19 +41,93 @@ import picocli.CommandLine;
 /** Upgrades real clusters of each earlier release, and runs that release's command and client against the result. */
 @Execution(ExecutionMode.CONCURRENT)
 class ReleaseUpgradeTest {
+    private static final ShardListener IDLE_LISTENER = new ShardListener() {
+        @Override
+        public void onAcquired(int shard, long token) {}
+
+        @Override
+        public void onReleased(int shard) {}
+    };
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path releaseDirectory;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @ParameterizedTest
     @ValueSource(strings = {"0.3.0", "0.4.0"})
     void previousReleaseIsUpgradedUnderLoad(String version) throws IOException, InterruptedException {
-        Path release = EarlierReleases.buildRelease(version, directory);
+        Path release = EarlierReleases.buildRelease(version, releaseDirectory);
         JsonNode result = runScenario("rolling-upgrade", release);
 
         assertThat(result.required("compared_shard_count").asLong()).isPositive();
         assertImportIsRefused(EarlierBuild.openDirectory(release));
         assertBackupKeepsShardSettings(EarlierBuild.openDirectory(release));
         assertRemediesWork(EarlierBuild.openDirectory(release));
+    }
+
+    @Test
+    @ExpectedFailure("While a node runs 0.3.0, a backup that has any shard set cannot be restored")
+    void shardSetWithoutSettingsIsRestoredBelowLevelFour() throws IOException, InterruptedException {
+        try (LocalCluster cluster = startLevelThreeNodeWithWorker()) {
+            Admin admin = cluster.getAdmin().withTimeout(Duration.ofMinutes(1));
+            Path file = writeBackup(admin);
+
+            assertThatNoException()
+                    .isThrownBy(() -> admin.restoreNamespace("restored", 0, file, LockWait.ZERO, _ -> {}));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A backup below feature level 4 can lack a shard set's counts from before a resize")
+    void backupBelowLevelFourKeepsTheCountFromBeforeAResize() throws IOException, InterruptedException {
+        try (LocalCluster cluster = startLevelThreeNodeWithWorker()) {
+            Admin admin = cluster.getAdmin().withTimeout(Duration.ofMinutes(1));
+            cluster.getClient().getNamespace("default").getShardSetAdmin("jobs").resize(6);
+            Path file = writeBackup(admin);
+
+            upgradeAllNodes(cluster);
+            admin.restoreNamespace("restored", 0, file, _ -> {});
+
+            assertThat(admin.getSettings("restored")).isEqualTo(admin.getSettings("default"));
+        }
+    }
+
+    private LocalCluster startLevelThreeNodeWithWorker() throws IOException, InterruptedException {
+        EarlierBuild build = EarlierBuild.openDirectory(EarlierReleases.buildRelease("0.3.0", releaseDirectory));
+        LocalCluster cluster = LocalCluster.start(new ClusterOptions(1).setEarlierBuild(build));
+        try {
+            cluster.getClient()
+                    .getNamespace("default")
+                    .withTimeout(Duration.ofMinutes(1))
+                    .openSession(Duration.ofMinutes(1))
+                    .joinShardSet("jobs", 4, "a", ShardOptions.defaults(), IDLE_LISTENER);
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    private Path writeBackup(Admin admin) throws IOException {
+        Path file = directory.resolve("default.backup");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            admin.backupNamespace("default", output, _ -> {});
+        }
+        return file;
+    }
+
+    private static void upgradeAllNodes(LocalCluster cluster) {
+        cluster.getNodes().forEach(LocalNode::terminate);
+        cluster.getNodes().forEach(node -> node.setUpgraded(true));
+        cluster.startNodes(cluster.getNodes());
+        cluster.waitForStatus(
+                "the current feature level",
+                status -> status.getNamespacesCount() == 1
+                        && status.getNamespaces(0).getFeatureLevel() == FeatureLevel.CURRENT
+                        && status.getNodesList().stream()
+                                .allMatch(node -> node.getFeatureLevel() == FeatureLevel.CURRENT));
     }
 
     /** The backup is taken from the nodes of the earlier release, and restored after their upgrade. */
@@ -60,37 +138,19 @@ class ReleaseUpgradeTest {
         try (LocalCluster cluster = LocalCluster.start(options)) {
             Admin admin = cluster.getAdmin().withTimeout(Duration.ofMinutes(1));
             Namespace source = cluster.getClient().getNamespace("default").withTimeout(Duration.ofMinutes(1));
-            ShardListener listener = new ShardListener() {
-                @Override
-                public void onAcquired(int shard, long token) {}
-
-                @Override
-                public void onReleased(int shard) {}
-            };
             for (String worker : List.of("a", "b")) {
                 // Release 0.3.0 reveals the count from before a resize only through a member that is limited to it.
                 ShardOptions shardOptions =
                         ShardOptions.defaults().withInstanceId(worker).withResizeAccepted(worker.equals("a"));
-                source.openSession(Duration.ofMinutes(1)).joinShardSet("jobs", 4, worker, shardOptions, listener);
+                source.openSession(Duration.ofMinutes(1)).joinShardSet("jobs", 4, worker, shardOptions, IDLE_LISTENER);
             }
             admin.setQuota("default", 5_000_000);
             source.getShardSetAdmin("jobs").resize(6);
             source.getShardSetAdmin("jobs").pinShard(1, "a");
             source.getShardSetAdmin("jobs").drainWorker("b");
-            Path file = directory.resolve("default.backup");
-            try (OutputStream output = Files.newOutputStream(file)) {
-                admin.backupNamespace("default", output, _ -> {});
-            }
+            Path file = writeBackup(admin);
 
-            cluster.getNodes().forEach(LocalNode::terminate);
-            cluster.getNodes().forEach(node -> node.setUpgraded(true));
-            cluster.startNodes(cluster.getNodes());
-            cluster.waitForStatus(
-                    "the current feature level",
-                    status -> status.getNamespacesCount() == 1
-                            && status.getNamespaces(0).getFeatureLevel() == FeatureLevel.CURRENT
-                            && status.getNodesList().stream()
-                                    .allMatch(node -> node.getFeatureLevel() == FeatureLevel.CURRENT));
+            upgradeAllNodes(cluster);
             admin.restoreNamespace("restored", 0, file, _ -> {});
 
             assertThat(admin.getSettings("default").getShardSets(0).getWorkersList())
@@ -139,7 +199,7 @@ class ReleaseUpgradeTest {
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})
     void olderReleaseIsUpgradedByAFullStopAndKeepsItsClients(String version) throws IOException, InterruptedException {
-        Path release = EarlierReleases.buildRelease(version, directory);
+        Path release = EarlierReleases.buildRelease(version, releaseDirectory);
 
         assertFullStopUpgrade(EarlierBuild.openDirectory(release));
         runScenario("earlier-clients", release);
