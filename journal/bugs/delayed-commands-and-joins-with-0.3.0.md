@@ -30,3 +30,5 @@ So an upgrade from 0.4.0 with its own clients has neither bug.
 
 **Tests**, both expected to fail: `DelayedSettingsChangeTest.resizeThatHasTimedOutDoesNotUndoALaterOneBelowLevelFour` and
 `TakeoverAcrossNamespacesTest.successorWhoseClockIsBehindWinsAfterJoiningANewNamespaceFirstBelowLevelFour`.
+
+**Second reader** (a model). The argument is a proof for clients of 0.3.0, short of refusing all their commands. For a new client at level 3 it shows only a cost, for delayed commands and for joins alike, so both rightly stay open.

@@ -11,3 +11,7 @@ With `--yes` it applied a deposed primary's write whose client had been told tha
 `SurvivingLogsTest.reportsALongerLogThatCannotBeCompared`. `RecoveryPreviewTest.writeThatOnlyABackupHasStoredIsNotApplied` is expected to fail.
 
 **Cost.** `force-recover --yes` and `Admin.forceRecovery` can be refused where they succeeded, above all if the survivor is a restarted primary, or if it has restarted and the catalog is lost too.
+
+**Second reader** (a model). The argument for the failed write holds: that backup's disk equals the one after an ordinary loss of the primary. It shows a cost, and no impossibility, since a refusal would be safe.
+The rule for obsolete members was weaker than its tests suggested: [an unseen restart](stale-survivor-after-unseen-restart.md) passed it. The tests that now pass a decision keep their assertions, but the scenario for
+tokens after a forced recovery passes both options, so it no longer shows that the default succeeds.

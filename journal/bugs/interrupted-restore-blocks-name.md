@@ -9,3 +9,6 @@
 **Test.** `BackupCommandsTest.interruptedRestoreFreesItsName` covers the interrupt. The signal was tried on real processes.
 
 **Cost.** The exit can take 6 s while the catalog is unavailable.
+
+**Second trigger.** Another independent tester (a model) sent SIGTERM while the group was being created, and 3 of 5 names stayed blocked, because an abort needs the group's id. An interrupt just before the request
+to finish had the same effect. The restore now waits up to 5 s for that id, and aborts after every interrupt; 0 of 10 names stayed blocked. `InterruptedRestoreTest` covers both.

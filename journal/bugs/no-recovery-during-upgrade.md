@@ -17,3 +17,5 @@ of 0.3.0 is accepted. A forced recovery still moves the catalog's primary to an 
 **Tests.** `LockWaitUpgradeTest.waitOfZeroNeedsNoUpgrade` and `forcedRecoveryWithAWaitOfZeroNeedsOnlyAnUpgradedSurvivor`. `forcedRecoveryWithALongerWaitNeedsNoUpgrade` is expected to fail.
 
 **Cost.** In such a group, leased keys wait 60 s like its elections.
+
+**Second reader** (a model). On real nodes, a forced recovery, a deletion and a restore with a wait of 0 worked beside 0.3.0. The restore [fails for any namespace with a shard set](shard-sets-in-backups-below-level-four.md), also one without settings.

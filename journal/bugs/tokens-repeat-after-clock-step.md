@@ -19,3 +19,6 @@ and a random one fails at least half of the time, by symmetry. The same holds wh
 **Tests.** `WallClockTest`, whose last case is expected to fail.
 
 **Cost.** After such a start, revisions lead the clock by a further 28 hours.
+
+**Second reader** (a model). The proof holds. With the nodes' clocks a day behind, a real forced recovery and a later restore each started 10^11 higher. By reading, one further case remains: a clock that is set back
+to just above the backup's or survivor's revision gets only the margin of a million. Tokens then repeat if more revisions were lost. That window is one second per million lost revisions.

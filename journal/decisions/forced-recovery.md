@@ -85,6 +85,6 @@ or a sync on the primary before each Prepare, which doubles the disk latency of 
 | **Refuse unless a survivor has been active since its start, and has seen enough members stop** | Chosen (`ContactHistory`). A node that refuses a connection before it counts as dead has stopped; one that falls silent may have run on. |
 
 A group that has served under the new catalog needs no such evidence. Machines that lose their power fall silent, so their recovery needs `--allow-stale-survivor`.
-The evidence is not a proof: a member that was seen to stop can start again behind a partition that began while it was down.
+The evidence is not a proof: a member that was seen to stop [can start again unseen](../bugs/stale-survivor-after-unseen-restart.md).
 
 **Logs that cannot be compared.** If a checkpoint has replaced the entries to compare, and the other log would win, the recovery needs the same option.

@@ -118,6 +118,11 @@ public final class ClusterController implements ControlPlane {
     }
 
     @Override
+    public void onPeerUnanswered(String node) {
+        contacts.onPeerUnanswered(node);
+    }
+
+    @Override
     public void onLinkProbeResponse(String node, long sentNanos) {
         manager.onLinkProbeResponse(node, sentNanos);
     }

@@ -24,7 +24,13 @@ final class ContactHistory {
     /** By node that has refused no connection since: when a further connection no longer belongs to its return. */
     private final Map<String, Long> returnDeadlineNanosByNode = new TreeMap<>();
 
-    /** The nodes that already counted as dead when they returned or first refused a connection. */
+    /** By stopped node that has ceased to refuse connections: when a slow start no longer explains that. */
+    private final Map<String, Long> silenceDeadlineNanosByNode = new TreeMap<>();
+
+    /**
+     * The nodes that already counted as dead when they returned or first refused a connection, and the stopped ones that then fell
+     * silent.
+     */
     private final Set<String> silentNodes = new TreeSet<>();
 
     ContactHistory(ControlContext context) {
@@ -42,6 +48,7 @@ final class ContactHistory {
     }
 
     void onPeerConnected(String node) {
+        silenceDeadlineNanosByNode.remove(node);
         Long deadlineNanos =
                 returnDeadlineNanosByNode.put(node, context.scheduler().computeDeadline(RETURN_MILLIS));
         if (deadlineNanos != null && context.scheduler().isExpired(deadlineNanos) && isDead(node)) {
@@ -50,6 +57,7 @@ final class ContactHistory {
     }
 
     void onPeerRefused(String node) {
+        silenceDeadlineNanosByNode.remove(node);
         if (returnDeadlineNanosByNode.remove(node) == null) {
             return;
         }
@@ -57,6 +65,18 @@ final class ContactHistory {
             silentNodes.add(node);
         } else {
             silentNodes.remove(node);
+        }
+    }
+
+    /** A stopped node can start again behind a partition. */
+    void onPeerUnanswered(String node) {
+        if (returnDeadlineNanosByNode.containsKey(node)) {
+            return;
+        }
+        long deadlineNanos = silenceDeadlineNanosByNode.computeIfAbsent(
+                node, _ -> context.scheduler().computeDeadline(RETURN_MILLIS));
+        if (context.scheduler().isExpired(deadlineNanos)) {
+            silentNodes.add(node);
         }
     }
 

@@ -167,7 +167,7 @@ final class PeerLink implements ChannelListener {
         attempts.removeIf(OutboundHandshake::isFinished);
         switch (outcome) {
             case OutboundHandshake.Accepted(FramedChannel accepted, HelloReply reply) -> onConnected(accepted, reply);
-            case OutboundHandshake.Failed(boolean refused) -> {
+            case OutboundHandshake.Failed(boolean refused, boolean hasReply) -> {
                 queue.clear();
                 // A lost replication message is sent again only after a reconnect, so only control links stop retrying.
                 connectionNeeded = purpose != Purpose.CONTROL;
@@ -176,6 +176,8 @@ final class PeerLink implements ChannelListener {
                 }
                 if (refused && purpose == Purpose.CONTROL) {
                     transport.getListener().onControlRefused(node);
+                } else if (!hasReply && purpose == Purpose.CONTROL) {
+                    transport.getListener().onControlUnanswered(node);
                 }
             }
         }

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,7 +133,14 @@ class CatalogRecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DOWNTIME, false", "DOWNTIME, true", "PARTITION, false", "PARTITION, true"})
+    @CsvSource({
+        "DOWNTIME, false",
+        "DOWNTIME, true",
+        "PARTITION, false",
+        "PARTITION, true",
+        "PARTITION_DURING_RESTART, false",
+        "PARTITION_DURING_RESTART, true"
+    })
     void obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor(Absence absence, boolean returnsEmpty) {
         long groupId = moveGroupUnseen(absence, "n6", "n7");
         (returnsEmpty ? List.of("n1", "n2", "n3") : List.of("n3"))
@@ -143,6 +151,19 @@ class CatalogRecoveryTest {
 
         assertWriteSurvives(groupId);
         assertThat(response.getFailure().getMessage()).contains("may have moved", "--allow-stale-survivor");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A forced recovery continues from an obsolete member that saw the others stop before it was paused")
+    void obsoleteGroupIsNotReplacedAfterItsMembersHaveRestartedDuringAPause() {
+        moveGroupUnseen(Absence.PAUSE_DURING_RESTART, "n6", "n7");
+        cluster.addNode("n3", List.of("n5"));
+        recoverCatalog();
+
+        Response response = attemptRecovery(Requests.forceRecovery("orders"));
+
+        assertThat(response.hasFailure()).as("the recovery is refused").isTrue();
     }
 
     @ParameterizedTest
@@ -183,7 +204,11 @@ class CatalogRecoveryTest {
     /** Why the obsolete member n5 and the node n4 miss the join of n6 and n7. */
     enum Absence {
         DOWNTIME,
-        PARTITION
+        PARTITION,
+        /** The partition begins while n1 and n2 are stopped. */
+        PARTITION_DURING_RESTART,
+        /** As before, and n4 and n5 are paused until the partition has ended. */
+        PAUSE_DURING_RESTART
     }
 
     /** Only n4 and n5 run afterwards. */
@@ -195,6 +220,14 @@ class CatalogRecoveryTest {
         cluster.runForMillis(2_000);
         if (absence == Absence.DOWNTIME) {
             List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        } else if (absence != Absence.PARTITION) {
+            List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+            cluster.runForMillis(2_000);
+            cluster.partition("n4", "n5");
+            if (absence == Absence.PAUSE_DURING_RESTART) {
+                List.of("n4", "n5").forEach(node -> cluster.getNode(node).pause(17_000));
+            }
+            List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
         }
         cluster.partition("n4", "n5");
         List.of("n6", "n7").forEach(node -> cluster.addNode(node, List.of("n1")));
