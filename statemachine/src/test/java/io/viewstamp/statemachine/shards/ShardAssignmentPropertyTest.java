@@ -63,20 +63,35 @@ class ShardAssignmentPropertyTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void anySequenceOfEventsConvergesOnEqualReplicas(int seed) throws IOException {
+        if (seed % 2 == 0) {
+            runRandomEvents(seed, FeatureLevel.CURRENT, FeatureLevel.CURRENT, true);
+        } else {
+            runRandomEvents(seed, FeatureLevel.MIN_SUPPORTED, FeatureLevel.SHARD_DECISIONS, true);
+        }
+    }
+
+    /** The workers keep their count across resizes, because members that joined below level 5 exclude any other. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void anySequenceOfEventsConvergesAcrossAnUpgradeToTheCurrentLevel(int seed) throws IOException {
+        int startLevel = seed % 2 == 0 ? FeatureLevel.PREVIOUS : FeatureLevel.MIN_SUPPORTED;
+        runRandomEvents(seed, startLevel, FeatureLevel.CURRENT, false);
+    }
+
+    private static void runRandomEvents(int seed, int startLevel, int endLevel, boolean mixesCounts)
+            throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
-        TestGroup group =
-                TestGroup.createActiveAtLevel(seed % 2 == 0 ? FeatureLevel.CURRENT : FeatureLevel.MIN_SUPPORTED);
+        TestGroup group = TestGroup.createActiveAtLevel(startLevel);
         int upgradeStep = random.nextInt(600);
         List<TestFleet> fleets =
                 List.of(new TestFleet(group, "a", random.nextInt(1, 40)), new TestFleet(group, "b", 3));
         for (int step = 0; step < 400; step++) {
-            if (step == upgradeStep && seed % 2 != 0) {
-                // At a higher level, the members that joined before it would exclude other counts.
-                group.supportedFeatureLevel = FeatureLevel.SHARD_DECISIONS;
+            if (step == upgradeStep) {
+                group.supportedFeatureLevel = endLevel;
             }
             TestFleet fleet = fleets.get(random.nextInt(4) / 3);
             switch (fleet.members.isEmpty() ? 0 : random.nextInt(12)) {
-                case 0, 1 -> joinRandomWorker(fleet, random);
+                case 0, 1 -> joinRandomWorker(fleet, random, mixesCounts);
                 case 2, 3, 4, 5 -> runMemberEvent(drawMember(fleet, random), fleet, random);
                 case 6, 7 -> runOperatorCommand(fleet, random);
                 case 8, 9 -> fleets.forEach(each -> each.runFor(random.nextInt(1, 2000)));
@@ -163,8 +178,8 @@ class ShardAssignmentPropertyTest {
         });
     }
 
-    private static void joinRandomWorker(TestFleet fleet, SplittableRandom random) {
-        if (fleet.members.isEmpty() || random.nextBoolean()) {
+    private static void joinRandomWorker(TestFleet fleet, SplittableRandom random, boolean mixesCounts) {
+        if (mixesCounts && (fleet.members.isEmpty() || random.nextBoolean())) {
             int currentCount = fleet.getInfo().getShardCount();
             fleet.shardCount = currentCount == 0 ? fleet.shardCount : currentCount;
         }
