@@ -261,8 +261,10 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [`rebalance` failed 7,560 operations](rebalance-fails-operations.md)
 - [The records of deleted namespaces and removed nodes are never collected](records-never-collected.md)
 - [The successor of a removed node stayed removed if its clock was behind](replacement-node-stays-removed.md)
+- [A backup below feature level 4 misstates its shard sets](shard-sets-in-backups-below-level-four.md)
 - [A sick backup ended its reads again after each suspicion of its primary](sick-backup-ends-reads-repeatedly.md)
 - [`split-heal` missed its limit of 3 s](slow-agreement-after-split.md)
+- [A forced recovery used an obsolete member that had seen the others stop](stale-survivor-after-unseen-restart.md)
 - [The write rate debts of idle clients starved the others](write-debts-starve-other-clients.md)
 
 ## Deletion, restore and forced recovery
@@ -369,6 +371,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [One list makes large writes fail on nodes that are 20% full](list-delays-writes-on-node-with-free-memory.md)
 - [`backup --all` omitted a namespace that was created on a new node behind a partition](list-misses-growth-behind-partition.md)
 - [An unloaded member exited with OutOfMemoryError at every start](load-ignores-log.md)
+- [A full node exited with OutOfMemoryError when a member returned](log-replies-exhaust-full-source.md)
 - [A deeply nested request fails nodes and shared connections](nested-request-fails-nodes.md)
 - [Open bugs of the planner, of overload and of the operator's tools](open-planner-and-overload-bugs.md)
 - [One deletion under overlapping watches ends a node](overlapping-watches-exhaust-heap.md)

@@ -63,7 +63,7 @@ public interface ReplicaHost {
         return Long.MAX_VALUE;
     }
 
-    /** Returns how many bytes of a checkpoint from {@code source} both nodes have memory for at once. */
+    /** Returns how many bytes of a state transfer this node and {@code source} both have memory for at once. */
     default long getMaxDownloadWindowBytes(String source) {
         return Long.MAX_VALUE;
     }

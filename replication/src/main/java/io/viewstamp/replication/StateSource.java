@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * stays in memory, so that one checkpoint transfer suffices.
  */
 final class StateSource {
+    private static final int MIN_REPLY_BYTES = 256 * 1024;
     private static final int MAX_REPLY_BYTES = 4 * 1024 * 1024;
     private static final long MAX_PINNED_BYTES = 256L * 1024 * 1024;
 
@@ -70,9 +71,10 @@ final class StateSource {
         }
         pinLog(node, afterOpNumber);
         long lastOpNumber = includeUncommitted ? state.getOpNumber() : state.getCommitNumber();
-        List<byte[]> entries = afterOpNumber < lastOpNumber
-                ? state.log.getEntries(afterOpNumber, lastOpNumber, MAX_REPLY_BYTES)
-                : List.of();
+        // A reply exists three times while it is sent, and a returning node asks for one in each group at once.
+        long maxBytes = Math.clamp(context.host.getMaxDownloadWindowBytes(node), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
+        List<byte[]> entries =
+                afterOpNumber < lastOpNumber ? state.log.getEntries(afterOpNumber, lastOpNumber, maxBytes) : List.of();
         context.send(node, new NewState(request.transferId(), afterOpNumber + 1, entries, state.getCommitNumber()));
     }
 

@@ -33,6 +33,30 @@ class RecoveryTest extends ScriptedGroupTest {
         group.heal();
     }
 
+    @Test
+    void sourceWithoutSpareMemorySendsItsLogInSmallReplies() {
+        String[] commands = Collections.nCopies(30, "x".repeat(100_000)).toArray(String[]::new);
+        for (int index = 0; index < commands.length; index++) {
+            commands[index] += index;
+            group.commit(commands[index]);
+        }
+        List.of(a, b).forEach(node -> node.maxDownloadWindowBytes = 0);
+        List<Integer> entryCounts = new ArrayList<>();
+        group.dropRule = packet -> {
+            if (packet.envelope().message() instanceof Message.NewState reply) {
+                entryCounts.add(reply.entries().size());
+            }
+            return false;
+        };
+
+        c.wipe(group.initial);
+        group.run(1000);
+
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+        assertThat(entryCounts).isNotEmpty().allMatch(count -> count <= 3);
+        group.assertConverges(commands);
+    }
+
     /** With two wipes, an incarnation derived from the disk alone would repeat. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -41,6 +41,7 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints, ReadLe
     long syncMillis;
     ReceiveWindow receiveWindow = ReceiveWindow.OPEN;
     boolean decodesReceiveWindows = true;
+    long maxDownloadWindowBytes = Long.MAX_VALUE;
     int abandonedReadsCount;
     Disk durableDisk;
 
@@ -367,6 +368,11 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints, ReadLe
     @Override
     public void onEvent(ProtocolEvent event) {
         group.eventCounts.merge(event, 1, Integer::sum);
+    }
+
+    @Override
+    public long getMaxDownloadWindowBytes(String source) {
+        return maxDownloadWindowBytes;
     }
 
     @Override

@@ -25,6 +25,9 @@ import java.util.concurrent.TimeUnit;
 final class PeerConnections {
     static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** Holds a Prepare with the largest value. No budget has room for the buffer of a larger message. */
+    private static final int MAX_RETAINED_BUFFER_BYTES = 2 * 1024 * 1024;
+
     private static final int ENCODE_BUFFER_BYTES = 16 * 1024;
 
     private final Transport transport;
@@ -102,6 +105,9 @@ final class PeerConnections {
                     groupId, buffer, encodeBuffer.arrayOffset(), encodeBuffer.writerIndex(), delayedFlushes);
         } else {
             link.send(buffer, encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
+        }
+        if (encodeBuffer.capacity() > MAX_RETAINED_BUFFER_BYTES) {
+            encodeBuffer.clear().capacity(ENCODE_BUFFER_BYTES);
         }
     }
 
