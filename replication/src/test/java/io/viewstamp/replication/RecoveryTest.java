@@ -41,10 +41,11 @@ class RecoveryTest extends ScriptedGroupTest {
             group.commit(commands[index]);
         }
         List.of(a, b).forEach(node -> node.maxDownloadWindowBytes = 0);
-        List<Integer> entryCounts = new ArrayList<>();
+        List<Integer> replySizesBytes = new ArrayList<>();
         group.dropRule = packet -> {
             if (packet.envelope().message() instanceof Message.NewState reply) {
-                entryCounts.add(reply.entries().size());
+                replySizesBytes.add(
+                        reply.entries().stream().mapToInt(entry -> entry.length).sum());
             }
             return false;
         };
@@ -53,7 +54,7 @@ class RecoveryTest extends ScriptedGroupTest {
         group.run(1000);
 
         assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
-        assertThat(entryCounts).isNotEmpty().allMatch(count -> count <= 3);
+        assertThat(replySizesBytes).isNotEmpty().allMatch(sizeBytes -> sizeBytes < 256 * 1024 + 100_000);
         group.assertConverges(commands);
     }
 
