@@ -148,6 +148,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [`fleet-small` under faults](experiments/fleet-small.md)
 - Experiment: [The forlane workload on one machine](experiments/forlane.md)
 - Experiment: [Where the time goes in `fleet`](experiments/where-the-time-goes.md)
+- Experiment: [Where the time goes in `forlane`](experiments/where-the-time-goes-forlane.md)
 - Experiment: [epoll against io_uring](experiments/io-uring.md)
 - Experiment: [Balancing by load on real processes](experiments/load-balancing.md)
 - Experiment: [Long requests run in slices](experiments/loop-stalls.md)
