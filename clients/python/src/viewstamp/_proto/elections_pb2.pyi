@@ -135,17 +135,19 @@ class ReplacedMembership(_message.Message):
     def __init__(self, shard_set: _Optional[str] = ..., member_id: _Optional[int] = ...) -> None: ...
 
 class GrantsUpdate(_message.Message):
-    __slots__ = ("revision", "grants", "replaced_memberships", "resume_revision", "preparations", "lists_all_preparations")
+    __slots__ = ("revision", "grants", "replaced_memberships", "resume_revision", "preparations", "lists_all_preparations", "accepts_resign_shards")
     REVISION_FIELD_NUMBER: _ClassVar[int]
     GRANTS_FIELD_NUMBER: _ClassVar[int]
     REPLACED_MEMBERSHIPS_FIELD_NUMBER: _ClassVar[int]
     RESUME_REVISION_FIELD_NUMBER: _ClassVar[int]
     PREPARATIONS_FIELD_NUMBER: _ClassVar[int]
     LISTS_ALL_PREPARATIONS_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_RESIGN_SHARDS_FIELD_NUMBER: _ClassVar[int]
     revision: int
     grants: _containers.RepeatedCompositeFieldContainer[Grant]
     replaced_memberships: _containers.RepeatedCompositeFieldContainer[ReplacedMembership]
     resume_revision: int
     preparations: _containers.RepeatedCompositeFieldContainer[_shards_pb2.PreparationList]
     lists_all_preparations: bool
-    def __init__(self, revision: _Optional[int] = ..., grants: _Optional[_Iterable[_Union[Grant, _Mapping]]] = ..., replaced_memberships: _Optional[_Iterable[_Union[ReplacedMembership, _Mapping]]] = ..., resume_revision: _Optional[int] = ..., preparations: _Optional[_Iterable[_Union[_shards_pb2.PreparationList, _Mapping]]] = ..., lists_all_preparations: bool = ...) -> None: ...
+    accepts_resign_shards: bool
+    def __init__(self, revision: _Optional[int] = ..., grants: _Optional[_Iterable[_Union[Grant, _Mapping]]] = ..., replaced_memberships: _Optional[_Iterable[_Union[ReplacedMembership, _Mapping]]] = ..., resume_revision: _Optional[int] = ..., preparations: _Optional[_Iterable[_Union[_shards_pb2.PreparationList, _Mapping]]] = ..., lists_all_preparations: bool = ..., accepts_resign_shards: bool = ...) -> None: ...

@@ -111,6 +111,20 @@ class LeaveShardSetRequest(_message.Message):
     failed: bool
     def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., failed: bool = ...) -> None: ...
 
+class ResignShardsRequest(_message.Message):
+    __slots__ = ("shard_set", "session", "shards", "tokens", "reasons")
+    SHARD_SET_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    TOKENS_FIELD_NUMBER: _ClassVar[int]
+    REASONS_FIELD_NUMBER: _ClassVar[int]
+    shard_set: str
+    session: _sessions_pb2.SessionRef
+    shards: _containers.RepeatedScalarFieldContainer[int]
+    tokens: _containers.RepeatedScalarFieldContainer[int]
+    reasons: _containers.RepeatedScalarFieldContainer[ShardResignReason]
+    def __init__(self, shard_set: _Optional[str] = ..., session: _Optional[_Union[_sessions_pb2.SessionRef, _Mapping]] = ..., shards: _Optional[_Iterable[int]] = ..., tokens: _Optional[_Iterable[int]] = ..., reasons: _Optional[_Iterable[_Union[ShardResignReason, str]]] = ...) -> None: ...
+
 class ClearStuckMemberRequest(_message.Message):
     __slots__ = ("shard_set", "session")
     SHARD_SET_FIELD_NUMBER: _ClassVar[int]

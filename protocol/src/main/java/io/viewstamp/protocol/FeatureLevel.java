@@ -165,6 +165,9 @@ public final class FeatureLevel {
     /** Members of a shard set have different counts only if all have declared that they hash no keys. */
     public static final int SINGLE_JOIN_COUNT = 5;
 
+    /** The command resign_shards. A shard that is resigned for its deadline is granted again by the same entry. */
+    public static final int BATCHED_RESIGNATIONS = 5;
+
     /** A node of this level exports and imports all settings in a forced recovery, and refuses one that may be unsafe. */
     public static final int COMPLETE_RECOVERY = 5;
 

@@ -21,6 +21,13 @@ public final class Limits {
     public static final long MAX_CANDIDATE_TTL_MILLIS = 60_000;
 
     public static final int MAX_SHARD_COUNT = 65_536;
+
+    /** Of one resign_shards, which executes in one step. */
+    public static final int MAX_RESIGNED_SHARDS = 1024;
+
+    /** A worker whose renewals have been acknowledged late for this long gives its shards to other workers. */
+    public static final long MAX_LATE_MILLIS = 15_000;
+
     public static final int MAX_WORKER_WEIGHT = 10_000;
     public static final int MAX_INSTANCE_ID_CHARS = 256;
 

@@ -188,6 +188,7 @@ public final class RequestAudit {
             case RESIGN -> command.getResign().getElection();
             case PROCLAIM -> command.getProclaim().getFence().getElection();
             case JOIN_SHARD_SET -> command.getJoinShardSet().getShardSet();
+            case RESIGN_SHARDS -> command.getResignShards().getShardSet();
             case LEAVE_SHARD_SET -> command.getLeaveShardSet().getShardSet();
             case START_LEAVING_SHARD_SET -> command.getStartLeavingShardSet().getShardSet();
             default -> command.getFence().getElection();

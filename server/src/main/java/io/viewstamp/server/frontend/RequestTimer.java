@@ -97,8 +97,12 @@ final class RequestTimer {
             case TXN -> RequestOperation.TXN;
             case OPEN_SESSION, CLOSE_SESSION, REVOKE_SESSION -> RequestOperation.SESSION;
             case CAMPAIGN, RESIGN, PROCLAIM -> RequestOperation.ELECTION;
-            case JOIN_SHARD_SET, LEAVE_SHARD_SET, START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, REPORT_PREPARATIONS ->
-                RequestOperation.SHARDS;
+            case JOIN_SHARD_SET,
+                    LEAVE_SHARD_SET,
+                    START_LEAVING_SHARD_SET,
+                    RESIGN_SHARDS,
+                    CLEAR_STUCK_MEMBER,
+                    REPORT_PREPARATIONS -> RequestOperation.SHARDS;
             default ->
                 CommandHandlers.getHandler(command).isAdministrative(command)
                         ? RequestOperation.ADMIN

@@ -8,6 +8,7 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
+import io.viewstamp.protocol.ResignShardsRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
@@ -28,6 +29,7 @@ final class ShardCommands implements CommandHandler {
                 Command.BodyCase.JOIN_SHARD_SET,
                 Command.BodyCase.LEAVE_SHARD_SET,
                 Command.BodyCase.START_LEAVING_SHARD_SET,
+                Command.BodyCase.RESIGN_SHARDS,
                 Command.BodyCase.CLEAR_STUCK_MEMBER,
                 Command.BodyCase.REPORT_PREPARATIONS,
                 Command.BodyCase.MANAGE_SHARD_SET);
@@ -59,6 +61,7 @@ final class ShardCommands implements CommandHandler {
                         command.getStartLeavingShardSet().getShardSet());
             case CLEAR_STUCK_MEMBER ->
                 ShardRequestValidator.validateName(command.getClearStuckMember().getShardSet());
+            case RESIGN_SHARDS -> ShardRequestValidator.validateResignations(command.getResignShards());
             case REPORT_PREPARATIONS -> ShardRequestValidator.validateReport(command.getReportPreparations());
             case MANAGE_SHARD_SET -> ShardRequestValidator.validateOperation(command.getManageShardSet());
             default -> throw CommandHandler.newForeignCommandException(command);
@@ -91,6 +94,10 @@ final class ShardCommands implements CommandHandler {
             case START_LEAVING_SHARD_SET -> {
                 LeaveShardSetRequest request = command.getStartLeavingShardSet();
                 state.shardSets.startLeaving(request.getShardSet(), recordLeaveReason(request, state));
+            }
+            case RESIGN_SHARDS -> {
+                ResignShardsRequest request = command.getResignShards();
+                state.shardSets.resignShards(request, state.sessions.getSession(request.getSession()));
             }
             case CLEAR_STUCK_MEMBER -> {
                 ClearStuckMemberRequest request = command.getClearStuckMember();

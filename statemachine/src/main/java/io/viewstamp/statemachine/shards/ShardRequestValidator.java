@@ -8,6 +8,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
+import io.viewstamp.protocol.ResignShardsRequest;
 import io.viewstamp.protocol.ShardLoadReport;
 import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.statemachine.RequestException;
@@ -74,6 +75,14 @@ public final class ShardRequestValidator {
     static void validateSettings(ShardSetSettings settings) {
         checkBounds("standby_count", Integer.toUnsignedLong(settings.getStandbyCount()), 0, Limits.MAX_STANDBY_COUNT);
         checkBounds("max_moves", Integer.toUnsignedLong(settings.getMaxMoves()), 0, Limits.MAX_SHARD_COUNT);
+    }
+
+    public static void validateResignations(ResignShardsRequest request) {
+        validateName(request.getShardSet());
+        int count = request.getShardsCount();
+        checkCount("shards count", count, Limits.MAX_RESIGNED_SHARDS);
+        checkBounds("tokens count", request.getTokensCount(), count, count);
+        checkBounds("reasons count", request.getReasonsCount(), count, count);
     }
 
     public static void validateReport(ReportPreparationsRequest request) {

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
+import io.viewstamp.protocol.ResignShardsRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardSetSettings;
 import io.viewstamp.protocol.ShardSetSummary;
@@ -283,6 +284,22 @@ public final class ShardSets {
         if (getShardSets(session).get(name) instanceof ManagedShardSet shardSet) {
             shardSet.startLeaving(shardSet.getMember(session));
             markDirty(shardSet);
+        }
+    }
+
+    /** Ends the listed grants that {@code session} still has, and ignores the others. */
+    public void resignShards(ResignShardsRequest request, Session session) {
+        ShardSet shardSet = getShardSets(session).get(request.getShardSet());
+        if (shardSet == null) {
+            return;
+        }
+        for (int position = 0; position < request.getShardsCount(); position++) {
+            int index = request.getShards(position);
+            Election election = index >= 0 && index < shardSet.elections.size() ? shardSet.elections.get(index) : null;
+            if (election != null && election.isLedBy(session) && election.token == request.getTokens(position)) {
+                shardSet.endGrant(election, request.getReasons(position));
+                markDirty(shardSet);
+            }
         }
     }
 

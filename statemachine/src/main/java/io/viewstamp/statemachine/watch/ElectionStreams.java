@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.watch;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
@@ -232,7 +233,9 @@ final class ElectionStreams {
         }
 
         void sendUpdate(GrantsUpdate.Builder update) {
-            send(Response.newBuilder().setWatchGrants(update.setResumeRevision(resumeRevision)));
+            update.setResumeRevision(resumeRevision)
+                    .setAcceptsResignShards(state.hasFeatureLevel(FeatureLevel.BATCHED_RESIGNATIONS));
+            send(Response.newBuilder().setWatchGrants(update));
         }
     }
 }
