@@ -39,9 +39,11 @@ class PeerHello(_message.Message):
         CONTROL: _ClassVar[PeerHello.Purpose]
         REPLICATION: _ClassVar[PeerHello.Purpose]
         STATE_TRANSFER: _ClassVar[PeerHello.Purpose]
+        RENEWAL: _ClassVar[PeerHello.Purpose]
     CONTROL: PeerHello.Purpose
     REPLICATION: PeerHello.Purpose
     STATE_TRANSFER: PeerHello.Purpose
+    RENEWAL: PeerHello.Purpose
     NODE_NAME_FIELD_NUMBER: _ClassVar[int]
     ADVERTISED_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     PURPOSE_FIELD_NUMBER: _ClassVar[int]

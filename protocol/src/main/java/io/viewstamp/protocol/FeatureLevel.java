@@ -159,6 +159,9 @@ public final class FeatureLevel {
     /** A node confirms the views of all its backups with one message. */
     public static final int LINK_ROUNDS = 5;
 
+    /** A node accepts peer connections with the purpose RENEWAL. */
+    public static final int RENEWAL_CONNECTIONS = 5;
+
     /** A client of this level knows the failure reasons RATE_LIMITED and CLIENT_LIMITED. */
     public static final int LIMIT_REASONS = 5;
 

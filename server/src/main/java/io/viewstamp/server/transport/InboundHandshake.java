@@ -234,6 +234,9 @@ final class InboundHandshake implements ChannelListener {
                 return;
             }
             transport.getConnections(target).retryNow(peer.getNodeName());
+            if (peer.getPurpose() == Purpose.RENEWAL) {
+                return;
+            }
             for (Loop loop : peer.getLoopCount() == replicaLoops.size() ? List.of(target) : replicaLoops) {
                 target.post(loop, () -> listener.onReplicationConnected(loop, peer.getNodeName()));
             }

@@ -4,6 +4,7 @@ import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.Message.RecordNotes;
 import io.viewstamp.replication.MessageCodec;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class InboundPeer implements ChannelListener {
     private final FramedChannel channel;
     private final String node;
     private final boolean control;
+    private final boolean isForRenewals;
     private final int announcedLevel;
     private final PeerActivity activity;
     private long frameCount;
@@ -40,6 +42,7 @@ final class InboundPeer implements ChannelListener {
         this.node = peer.getNodeName().intern();
         this.activity = transport.getActivity(node);
         this.control = peer.getPurpose() == Purpose.CONTROL;
+        this.isForRenewals = peer.getPurpose() == Purpose.RENEWAL;
         channel.getConnection().setMaxFrameBytes(MAX_FRAME_BYTES);
     }
 
@@ -70,6 +73,9 @@ final class InboundPeer implements ChannelListener {
                 transport.getConnections(channel.getLoop()).getProber().onProbe(node, message.getLinkProbe());
             } else {
                 activity.markReceived();
+                if (isForRenewals && message.hasForwardedRequest()) {
+                    divertResponses();
+                }
                 transport.getListener().onServingMessage(channel.getLoop(), node, groupId, message);
             }
             return;
@@ -79,7 +85,14 @@ final class InboundPeer implements ChannelListener {
         if (input.getRemainingBytes() != 0) {
             throw new IOException(input.getRemainingBytes() + " bytes follow a replication message from node " + node);
         }
+        if (isForRenewals && envelope.message() instanceof RecordNotes) {
+            divertResponses();
+        }
         transport.getListener().onReplicationMessage(channel.getLoop(), node, groupId, envelope);
+    }
+
+    private void divertResponses() {
+        activity.getRenewalDiversion().divertResponses(channel.getLoop().getNanoTime());
     }
 
     @Override

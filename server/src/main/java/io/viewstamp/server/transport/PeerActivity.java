@@ -11,6 +11,16 @@ public final class PeerActivity {
     private final AtomicBoolean awaited = new AtomicBoolean();
     private final Set<Integer> linkedLoopIndexes = new ConcurrentSkipListSet<>();
 
+    private final RenewalDiversion renewalDiversion;
+
+    PeerActivity(long nowNanos) {
+        renewalDiversion = new RenewalDiversion(nowNanos);
+    }
+
+    RenewalDiversion getRenewalDiversion() {
+        return renewalDiversion;
+    }
+
     void setLinked(int loopIndex, boolean linked) {
         if (linked) {
             linkedLoopIndexes.add(loopIndex);

@@ -3,6 +3,7 @@ package io.viewstamp.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.replication.Envelope;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peer connections of one loop. One periodic sweep serves all their timeouts. These count sweeps rather than
@@ -34,6 +36,7 @@ final class PeerConnections {
     private final Loop loop;
     private final Map<String, PeerLink> links = new LinkedHashMap<>();
     private final Map<String, PeerLink> stateTransferLinks = new LinkedHashMap<>();
+    private final Map<String, PeerLink> renewalLinks = new LinkedHashMap<>();
     private final List<InboundPeer> inboundPeers = new ArrayList<>();
     private final ByteBuf encodeBuffer = Unpooled.buffer(ENCODE_BUFFER_BYTES);
     private final ByteBufOutputStream encodeOutput = new ByteBufOutputStream(encodeBuffer);
@@ -53,7 +56,11 @@ final class PeerConnections {
     }
 
     PeerLink getLink(String node, Purpose purpose) {
-        Map<String, PeerLink> table = purpose == Purpose.STATE_TRANSFER ? stateTransferLinks : links;
+        Map<String, PeerLink> table = switch (purpose) {
+            case STATE_TRANSFER -> stateTransferLinks;
+            case RENEWAL -> renewalLinks;
+            default -> links;
+        };
         PeerLink link = table.get(node);
         if (link == null) {
             link = new PeerLink(transport, loop, node, purpose);
@@ -66,6 +73,30 @@ final class PeerConnections {
         return link;
     }
 
+    /** Opens the renewal connection or keeps it open, so that a diversion needs no handshake. Returns null unless it is ready. */
+    @Nullable
+    PeerLink findRenewalLink(String node) {
+        if (Math.min(transport.getSettings().featureLevel(), transport.getFeatureLevel(node))
+                < FeatureLevel.RENEWAL_CONNECTIONS) {
+            return null;
+        }
+        PeerLink link = getLink(node, Purpose.RENEWAL);
+        link.keepConnected();
+        return link.isConnected() ? link : null;
+    }
+
+    private PeerLink selectRenewalLink(String node, boolean isRequest) {
+        PeerLink link = findRenewalLink(node);
+        RenewalDiversion diversion = transport.getActivity(node).getRenewalDiversion();
+        long nowNanos = loop.getNanoTime();
+        return link != null
+                        && (isRequest
+                                ? diversion.areRequestsDiverted(nowNanos)
+                                : diversion.areResponsesDiverted(nowNanos))
+                ? link
+                : getLink(node, Purpose.REPLICATION);
+    }
+
     void addInbound(FramedChannel channel, Hello hello) {
         InboundPeer inbound = new InboundPeer(transport, channel, hello);
         channel.setListener(inbound);
@@ -74,7 +105,6 @@ final class PeerConnections {
     }
 
     void sendReplicationMessage(String node, long groupId, Envelope envelope) {
-        PeerLink link = getLink(node, envelope.message().isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION);
         encodeBuffer.clear().writeLong(groupId);
         try {
             MessageCodec.encode(envelope, encodeOutput);
@@ -82,7 +112,12 @@ final class PeerConnections {
             throw new UncheckedIOException(e);
         }
         Message message = envelope.message();
-        sendEncodedFrame(link, groupId, message instanceof RecordNotes || message instanceof RecordNotesOk);
+        if (message instanceof RecordNotes || message instanceof RecordNotesOk) {
+            sendEncodedFrame(selectRenewalLink(node, message instanceof RecordNotes), groupId, true);
+        } else {
+            sendEncodedFrame(
+                    getLink(node, message.isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION), groupId, false);
+        }
     }
 
     void sendServingMessage(String node, long groupId, ServingMessage message) {
@@ -91,11 +126,12 @@ final class PeerConnections {
                 .writeLong(groupId)
                 .writeByte(InboundPeer.SERVING_MESSAGE_MARKER)
                 .writeBytes(message.toByteArray());
-        sendEncodedFrame(
-                getLink(node, Purpose.REPLICATION),
-                groupId,
-                message.getForwardedRequest().hasRenewSessions()
-                        || message.getResponse().hasRenewSessions());
+        if (message.getForwardedRequest().hasRenewSessions()
+                || message.getResponse().hasRenewSessions()) {
+            sendEncodedFrame(selectRenewalLink(node, message.hasForwardedRequest()), groupId, true);
+        } else {
+            sendEncodedFrame(getLink(node, Purpose.REPLICATION), groupId, false);
+        }
     }
 
     private void sendEncodedFrame(PeerLink link, long groupId, boolean isForRenewal) {
@@ -112,7 +148,7 @@ final class PeerConnections {
     }
 
     void retryNow(String node) {
-        for (Map<String, PeerLink> table : List.of(links, stateTransferLinks)) {
+        for (Map<String, PeerLink> table : List.of(links, stateTransferLinks, renewalLinks)) {
             PeerLink link = table.get(node);
             if (link != null) {
                 link.retryNow();
@@ -142,10 +178,11 @@ final class PeerConnections {
             return closed;
         });
         stateTransferLinks.values().removeIf(link -> !link.sweep());
+        renewalLinks.values().removeIf(link -> !link.sweep());
         if (encodeBuffer.capacity() > ENCODE_BUFFER_BYTES) {
             encodeBuffer.clear().capacity(ENCODE_BUFFER_BYTES);
         }
-        if (!inboundPeers.isEmpty() || !links.isEmpty() || !stateTransferLinks.isEmpty()) {
+        if (!inboundPeers.isEmpty() || !links.isEmpty() || !stateTransferLinks.isEmpty() || !renewalLinks.isEmpty()) {
             scheduleSweep();
         }
     }

@@ -195,9 +195,13 @@ final class PeerLink implements ChannelListener {
         drainQueue();
         if (purpose == Purpose.CONTROL) {
             transport.getListener().onControlConnected(node, address, reply.getClusterId());
-        } else {
+        } else if (purpose != Purpose.RENEWAL) {
             transport.getListener().onReplicationConnected(loop, node);
         }
+    }
+
+    boolean isConnected() {
+        return channel != null;
     }
 
     private void sendFrame(FramedChannel target, byte[] buffer, int offset, int length) {

@@ -196,6 +196,15 @@ public final class Transport {
         getConnections(loop).sendServingMessage(node, groupId, message);
     }
 
+    /**
+     * Called on the replica loop {@code loop} while a note or forwarded renewal that left at {@code sentNanos} is overdue.
+     * Returns true if it should be sent again, because it would now take another connection.
+     */
+    public boolean tryDivertRenewals(Loop loop, String node, long sentNanos) {
+        return getConnections(loop).findRenewalLink(node) != null
+                && getActivity(node).getRenewalDiversion().divertRequests(sentNanos, loop.getNanoTime());
+    }
+
     PeerConnections getConnections(Loop loop) {
         return peerConnections.get(loop.getIndex());
     }
@@ -241,7 +250,8 @@ public final class Transport {
 
     /** Any thread. */
     public PeerActivity getActivity(String node) {
-        return activities.computeIfAbsent(node, _ -> new PeerActivity());
+        return activities.computeIfAbsent(
+                node, _ -> new PeerActivity(getControlLoop().getNanoTime()));
     }
 
     /** Returns the reason for refusing a peer that has announced {@code announcedLevel}, or null if it is supported. */
