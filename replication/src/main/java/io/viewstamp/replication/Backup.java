@@ -174,6 +174,10 @@ final class Backup implements Role {
         }
     }
 
+    boolean isPrimaryAnswering() {
+        return context.clock.getMillisSince(lastMessageMillis) < Timeouts.READ_MILLIS && context.isQuorumReachable();
+    }
+
     private boolean isSuspecting() {
         return pingTimedOut || !context.health.isEligible(primary) || context.host.shouldReplacePrimary(primary);
     }

@@ -6,15 +6,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Confirms the primary's view with rounds that carry notes to the backups. Unlike in {@link ReadRounds}, a confirmation
  * covers no earlier round, whose notes the backup may have missed. Every backup gets every round, so that any f of them
- * have recent notes after a view change.
+ * have recent notes after a view change, and one slow connection delays no round. No round waits for an earlier one.
  */
 final class NoteRounds {
     /** A round that has reached this size takes no further note. */
     private static final int MAX_ROUND_BYTES = 64 * 1024;
+
+    /** Above the round trip between busy nodes, because a diversion costs packets. */
+    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final class Round {
         final long number;
@@ -25,6 +29,7 @@ final class NoteRounds {
         final List<BackupProgress> confirmingBackups = new ArrayList<>();
 
         int sizeBytes;
+        long sentNanos;
 
         Round(long number) {
             this.number = number;
@@ -35,13 +40,16 @@ final class NoteRounds {
     private final List<BackupProgress> backups;
     private final ArrayDeque<Round> unsentRounds = new ArrayDeque<>(0);
     private final SequencedMap<Long, Round> sentRounds = new LinkedHashMap<>();
+
+    /** Runs while the oldest round stays the same. */
     private final RetryTimer retryTimer;
+
     private long lastRoundNumber;
 
     NoteRounds(ReplicaContext context, List<BackupProgress> backups) {
         this.context = context;
         this.backups = backups;
-        retryTimer = new RetryTimer(context.clock);
+        retryTimer = new RetryTimer(context.clock, Timeouts.MAX_RETRY_MILLIS, Timeouts.MAX_RETRY_MILLIS);
     }
 
     void add(byte[] note, Runnable action) {
@@ -63,16 +71,30 @@ final class NoteRounds {
             Round round = unsentRounds.remove();
             sentRounds.put(round.number, round);
             sendRound(round);
+            // A primary without backups is a quorum by itself.
+            completeIfConfirmed(round);
         }
-        // A primary without backups is a quorum by itself.
-        runConfirmedActions();
     }
 
-    /** Repeats the unconfirmed rounds if the oldest has not changed for a retry interval. */
+    /** A connection loses no message while it is open, so a late round is repeated only on another one, or after a long silence. */
     void tick() {
-        if (!sentRounds.isEmpty() && retryTimer.pollExpired()) {
-            sentRounds.values().stream().filter(round -> !isConfirmed(round)).forEach(this::sendRound);
+        if (sentRounds.isEmpty()) {
+            return;
         }
+        long sentNanos = sentRounds.firstEntry().getValue().sentNanos;
+        boolean isDiverted = false;
+        if (context.host.getNanoTime() - sentNanos >= OVERDUE_NANOS) {
+            for (BackupProgress backup : backups) {
+                isDiverted |= context.host.tryDivertRenewals(backup.node, sentNanos);
+            }
+        }
+        if (retryTimer.pollExpired() || isDiverted) {
+            repeatRounds();
+        }
+    }
+
+    void repeatRounds() {
+        sentRounds.values().forEach(this::sendRound);
     }
 
     boolean isIdle() {
@@ -80,6 +102,7 @@ final class NoteRounds {
     }
 
     private void sendRound(Round round) {
+        round.sentNanos = context.host.getNanoTime();
         var request = new RecordNotes(round.number, round.notes);
         for (BackupProgress backup : backups) {
             if (backup.isJoined() && !round.confirmingBackups.contains(backup)) {
@@ -94,14 +117,18 @@ final class NoteRounds {
             return;
         }
         round.confirmingBackups.add(backup);
-        runConfirmedActions();
+        completeIfConfirmed(round);
     }
 
-    private void runConfirmedActions() {
-        while (!sentRounds.isEmpty() && isConfirmed(sentRounds.firstEntry().getValue())) {
-            retryTimer.reset();
-            sentRounds.pollFirstEntry().getValue().actions.forEach(Runnable::run);
+    private void completeIfConfirmed(Round round) {
+        if (!isConfirmed(round)) {
+            return;
         }
+        if (sentRounds.firstEntry().getKey() == round.number) {
+            retryTimer.reset();
+        }
+        sentRounds.remove(round.number);
+        round.actions.forEach(Runnable::run);
     }
 
     private boolean isConfirmed(Round round) {

@@ -329,6 +329,7 @@ final class Primary implements Role {
         BackupProgress backup = findBackup(node);
         if (backup != null) {
             backup.sendProbe();
+            noteRounds.repeatRounds();
         }
     }
 

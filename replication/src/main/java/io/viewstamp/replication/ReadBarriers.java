@@ -57,9 +57,14 @@ final class ReadBarriers {
         }
     }
 
-    /** Not for a serving primary, which steps down if it has lost its quorum, and is otherwise the best place to wait. */
-    void checkTimeout() {
-        if (!waiters.isEmpty() && clock.getMillisSince(waiters.getFirst().arrivalMillis()) >= Timeouts.READ_MILLIS) {
+    /**
+     * Not for a serving primary, which steps down if it has lost its quorum, and is otherwise the best place to wait.
+     *
+     * @param isPrimaryAnswering the rounds are only slow, so the clients of this member would add to the load of the others
+     */
+    void checkTimeout(boolean isPrimaryAnswering) {
+        long timeoutMillis = isPrimaryAnswering ? Timeouts.SLOW_READ_MILLIS : Timeouts.READ_MILLIS;
+        if (!waiters.isEmpty() && clock.getMillisSince(waiters.getFirst().arrivalMillis()) >= timeoutMillis) {
             abandonReads();
         }
     }

@@ -60,7 +60,7 @@ public interface Replica {
 
     /**
      * As {@link #confirmPrimary}, and the f backups that confirm have first passed {@code note} to {@link
-     * ReplicaHost#recordNote}. Actions run in call order among themselves. Requires that all members decode {@link
+     * ReplicaHost#recordNote}. Actions may run in any order. Requires that all members decode {@link
      * Message.RecordNotes}.
      */
     void confirmNote(byte[] note, Runnable action);

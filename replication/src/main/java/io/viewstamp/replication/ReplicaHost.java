@@ -45,6 +45,11 @@ public interface ReplicaHost {
     /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
     default void expectMessageFrom(String node) {}
 
+    /** A note that left for {@code node} at {@code sentNanos} is overdue. Returns true if notes now take another connection. */
+    default boolean tryDivertRenewals(String node, long sentNanos) {
+        return false;
+    }
+
     /** Returns which entries this node has room for. Called for each message with entries, so it must be fast. */
     default ReceiveWindow getReceiveWindow() {
         return ReceiveWindow.OPEN;

@@ -34,6 +34,9 @@ final class Timeouts {
     /** A member that cannot confirm a read for this long may be cut off, and sends its clients to other members. */
     static final long READ_MILLIS = 1_000;
 
+    /** The same for a backup that has heard from its primary within {@link #READ_MILLIS}. */
+    static final long SLOW_READ_MILLIS = 5_000;
+
     /** A backup with open streams starts read rounds at a shorter interval than this. */
     static final long BACKUP_STREAMING_MILLIS = 3_000;
 

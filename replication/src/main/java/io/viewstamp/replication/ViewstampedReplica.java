@@ -175,7 +175,8 @@ public final class ViewstampedReplica implements Replica {
         }
         transitions.getRole().tick();
         if (!isServing()) {
-            context.readBarriers.checkTimeout();
+            context.readBarriers.checkTimeout(
+                    transitions.getRole() instanceof Backup backup && backup.isPrimaryAnswering());
         }
         context.readBarriers.setCutOff(!isServing() && !context.isQuorumReachable());
         context.lossDeclarations.probeMembers();

@@ -78,6 +78,19 @@ class BackupReadTest extends ScriptedGroupTest {
     }
 
     @Test
+    void backupKeepsSlowReadsWhileItsPrimaryAnswers() {
+        group.commit("w");
+        group.dropRule = packet -> packet.is(Message.CommitNumber.class);
+        AtomicBoolean read = group.startMemberRead(b);
+        group.run(3 * Timeouts.READ_MILLIS);
+        assertThat(b.abandonedReadsCount).isZero();
+
+        group.run(Timeouts.SLOW_READ_MILLIS);
+        assertThat(b.abandonedReadsCount).isEqualTo(1);
+        assertThat(read).isFalse();
+    }
+
+    @Test
     void cutOffMemberAbandonsItsReadsOnceAndWithoutATimeout() {
         group.isolate("C");
         group.run(TestGroup.TICK_MILLIS);

@@ -40,16 +40,30 @@ class NoteTest {
     }
 
     @Test
-    void laterRoundDoesNotConfirmALostOne() {
+    void laterRoundNeitherConfirmsNorWaitsForALostOne() {
         group.dropRule = packet -> packet.is(RecordNotes.class);
         confirmNote("lost");
         group.heal();
         confirmNote("delivered");
-        assertThat(confirmedNotes).isEmpty();
+        assertThat(confirmedNotes).containsExactly("delivered");
 
-        group.run(100);
-        assertThat(confirmedNotes).containsExactly("lost", "delivered");
+        a.replica.onPeerConnected("B");
+        group.runUntilIdle();
+        assertThat(confirmedNotes).containsExactly("delivered", "lost");
         assertThat(group.getNode("B").notes).containsExactlyInAnyOrder("lost", "delivered");
+    }
+
+    @Test
+    void slowRoundIsRepeatedOnlyAfterALongSilence() {
+        group.holdRule = packet -> packet.is(RecordNotes.class) && packet.to().equals("B");
+        group.dropRule = packet -> packet.is(RecordNotesOk.class);
+        confirmNote("slow");
+        group.run(Timeouts.MAX_RETRY_MILLIS - 2 * TestGroup.TICK_MILLIS);
+        assertThat(group.held).hasSize(1);
+
+        group.heal();
+        group.run(4 * TestGroup.TICK_MILLIS);
+        assertThat(confirmedNotes).containsExactly("slow");
     }
 
     @Test

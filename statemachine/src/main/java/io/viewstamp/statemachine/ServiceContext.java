@@ -41,7 +41,7 @@ public interface ServiceContext {
 
     /**
      * As {@link #confirmPrimary}, and the backups of that quorum have first passed {@code note} to {@link
-     * GroupService#recordNote}. Actions run in call order among themselves. Requires {@link FeatureLevel#RENEWAL_RECORDS}.
+     * GroupService#recordNote}. Actions may run in any order. Requires {@link FeatureLevel#RENEWAL_RECORDS}.
      */
     void confirmNote(byte[] note, Runnable action);
 

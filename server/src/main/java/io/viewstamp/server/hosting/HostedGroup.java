@@ -945,6 +945,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public boolean tryDivertRenewals(String node, long sentNanos) {
+        return context.transport().tryDivertRenewals(loop, node, sentNanos);
+    }
+
+    @Override
     public void expectMessageFrom(String node) {
         context.transport().getActivity(node).markAwaited();
     }

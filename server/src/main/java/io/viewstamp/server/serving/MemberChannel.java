@@ -33,6 +33,11 @@ public final class MemberChannel {
         transport.sendServingMessage(loop, node, groupId, message.build());
     }
 
+    /** See {@link Transport#tryDivertRenewals}. */
+    boolean tryDivertRenewals(String node, long sentNanos) {
+        return transport.tryDivertRenewals(loop, node, sentNanos);
+    }
+
     /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
     void expectMessageFrom(String node) {
         transport.getActivity(node).markAwaited();

@@ -9,13 +9,14 @@ import io.viewstamp.server.admission.OpenRequest;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Passes the writes and renewals that reach a backup to the primary. Each attempt of the client is forwarded once, so the
+ * Passes the writes and renewals that reach a backup to the primary. Each attempt of a write is forwarded once, so the
  * primary's refusal means what it would mean to the client. An attempt without a response ends with an unknown outcome,
- * and the client sends it again.
+ * and the client sends it again. An overdue renewal is repeated once, on a connection that carries only renewals.
  */
 final class RequestForwarder {
     /** Only for a primary that is stuck; a view change, a reconnection or a reported loss ends the wait sooner. */
@@ -23,10 +24,15 @@ final class RequestForwarder {
 
     private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private record Attempt(OpenRequest request, String primary, long sentNanos) {}
+
     private final Loop loop;
     private final MemberChannel channel;
     private final Supplier<Route> route;
-    private final Long2ObjectLinkedOpenHashMap<OpenRequest> requestsById = new Long2ObjectLinkedOpenHashMap<>(0);
+
+    // Renewals are kept apart, so that they do not share the timeout of a write.
+    private final Long2ObjectLinkedOpenHashMap<Attempt> renewalsById = new Long2ObjectLinkedOpenHashMap<>(0);
+    private final Long2ObjectLinkedOpenHashMap<Attempt> requestsById = new Long2ObjectLinkedOpenHashMap<>(0);
 
     /** Starts at random, so that no response to an earlier run of this node matches. */
     private long lastId;
@@ -39,7 +45,8 @@ final class RequestForwarder {
     }
 
     void forward(OpenRequest request, String primary) {
-        requestsById.put(++lastId, request);
+        (request.request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS ? renewalsById : requestsById)
+                .put(++lastId, new Attempt(request, primary, loop.getNanoTime()));
         channel.expectMessageFrom(primary);
         channel.sendMessage(
                 primary,
@@ -49,32 +56,68 @@ final class RequestForwarder {
     }
 
     void onResponse(Response response) {
-        OpenRequest request = requestsById.remove(response.getId());
-        if (request != null && request.open) {
-            request.caller.send(response.toBuilder().setId(request.request.id()).build());
+        Attempt attempt = renewalsById.remove(response.getId());
+        if (attempt == null) {
+            attempt = requestsById.remove(response.getId());
+        }
+        if (attempt != null && attempt.request.open) {
+            attempt.request.caller.send(
+                    response.toBuilder().setId(attempt.request.request.id()).build());
         }
     }
 
     /** Returns true if the oldest request is overdue, so that the primary's replica may be stuck. */
     boolean checkTimeout() {
-        if (requestsById.isEmpty()) {
+        if (isIdle()) {
             return false;
         }
-        OpenRequest oldest = requestsById.get(requestsById.firstLongKey());
-        long ageNanos = loop.getNanoTime() - oldest.arrivalNanos - oldest.queueDelayNanos;
+        repeatOverdueRenewals();
+        boolean isRenewalOverdue = checkTimeout(renewalsById);
+        return checkTimeout(requestsById) || isRenewalOverdue;
+    }
+
+    /** The first attempt keeps its id, because its response may still arrive first. */
+    private void repeatOverdueRenewals() {
+        while (!renewalsById.isEmpty() && !getOldest(renewalsById).request.open) {
+            renewalsById.removeFirst();
+        }
+        if (renewalsById.isEmpty()) {
+            return;
+        }
+        Attempt oldest = getOldest(renewalsById);
+        long nowNanos = loop.getNanoTime();
+        if (nowNanos - oldest.sentNanos > OVERDUE_NANOS
+                && channel.tryDivertRenewals(oldest.primary, oldest.sentNanos)) {
+            List<Attempt> attempts = List.copyOf(renewalsById.values());
+            renewalsById.replaceAll((_, attempt) -> new Attempt(attempt.request, attempt.primary, nowNanos));
+            attempts.forEach(attempt -> forward(attempt.request, attempt.primary));
+        }
+    }
+
+    private boolean checkTimeout(Long2ObjectLinkedOpenHashMap<Attempt> attempts) {
+        long ageNanos = attempts.isEmpty() ? 0 : loop.getNanoTime() - getOldest(attempts).sentNanos;
         if (ageNanos > TIMEOUT_NANOS) {
-            abandonRequests();
+            abandonAttempts(attempts);
         }
         return ageNanos > OVERDUE_NANOS;
     }
 
+    private static Attempt getOldest(Long2ObjectLinkedOpenHashMap<Attempt> attempts) {
+        return attempts.get(attempts.firstLongKey());
+    }
+
     boolean isIdle() {
-        return requestsById.isEmpty();
+        return renewalsById.isEmpty() && requestsById.isEmpty();
     }
 
     void abandonRequests() {
-        while (!requestsById.isEmpty()) {
-            OpenRequest request = requestsById.removeFirst();
+        abandonAttempts(renewalsById);
+        abandonAttempts(requestsById);
+    }
+
+    private void abandonAttempts(Long2ObjectLinkedOpenHashMap<Attempt> attempts) {
+        while (!attempts.isEmpty()) {
+            OpenRequest request = attempts.removeFirst().request;
             if (request.open) {
                 request.caller.send(Failures.createFailure(
                         request.request.id(),

@@ -48,9 +48,10 @@ import io.viewstamp.statemachine.tickets.TicketTable;
 import io.viewstamp.statemachine.work.WorkBudget;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
@@ -64,7 +65,32 @@ final class WriteProcessor implements PrimaryInputs {
     private static final int MIN_HISTORY_GROWTH_BYTES = 16 << 10;
     private static final int MAX_HISTORY_GROWTH_BYTES = 2 << 20;
 
-    private record UnconfirmedRequest(Request request, Caller caller) {}
+    /** Runs when its confirmation arrives. */
+    private final class UnconfirmedRequest implements Runnable {
+        final Request request;
+        final Caller caller;
+        final long arrivalMillis = clock.getMillis();
+
+        UnconfirmedRequest(Request request, Caller caller) {
+            this.request = request;
+            this.caller = caller;
+        }
+
+        @Override
+        public void run() {
+            unconfirmedRequests.remove(this);
+            // The confirmation shows what a probe would.
+            lastProbeMillis = Math.max(lastProbeMillis, arrivalMillis);
+            if (request.hasReportExit()) {
+                answerExitReport(request.getId(), caller, false);
+            } else {
+                answerRenewal(
+                        request,
+                        caller,
+                        dependsOnUnappliedEntry(request.getRenewSessions().getSessionsList()));
+            }
+        }
+    }
 
     private final ServiceContext context;
     private final NamespaceOptions options;
@@ -83,8 +109,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final LoggedTimerQueue timerQueue;
     private final PlanScheduler planScheduler;
     private final FeatureUpgrade upgrade;
-    private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
-    private final Runnable confirmationAction = this::answerOldestRequest;
+    private final Set<UnconfirmedRequest> unconfirmedRequests = new LinkedHashSet<>(0);
     private final LongOpenHashSet endingHoldIds = new LongOpenHashSet();
 
     // In the log, and not applied yet.
@@ -242,8 +267,9 @@ final class WriteProcessor implements PrimaryInputs {
             throw RequestException.newOverloaded(
                     MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");
         }
-        unconfirmedRequests.add(new UnconfirmedRequest(request, caller));
-        confirmRenewal(request.getRenewSessions().getSessionsList(), confirmationAction);
+        UnconfirmedRequest unconfirmed = new UnconfirmedRequest(request, caller);
+        unconfirmedRequests.add(unconfirmed);
+        confirmRenewal(request.getRenewSessions().getSessionsList(), unconfirmed);
     }
 
     /** Uses the logged level, because a backup may apply that level, and start its record, before this replica does. */
@@ -362,19 +388,6 @@ final class WriteProcessor implements PrimaryInputs {
         if (!submitted) {
             throw RequestException.newOverloaded("the log is full or the group is reconfiguring");
         }
-    }
-
-    private void answerOldestRequest() {
-        UnconfirmedRequest confirmed = unconfirmedRequests.remove();
-        Request request = confirmed.request();
-        if (request.hasReportExit()) {
-            answerExitReport(request.getId(), confirmed.caller(), false);
-            return;
-        }
-        answerRenewal(
-                request,
-                confirmed.caller(),
-                dependsOnUnappliedEntry(request.getRenewSessions().getSessionsList()));
     }
 
     long getRemainingMillis(Session session) {
@@ -605,7 +618,7 @@ final class WriteProcessor implements PrimaryInputs {
             }
         }
         for (UnconfirmedRequest unconfirmed : unconfirmedRequests) {
-            unconfirmed.caller().sendFailure(unconfirmed.request(), notPrimary);
+            unconfirmed.caller.sendFailure(unconfirmed.request, notPrimary);
         }
     }
 }

@@ -125,7 +125,6 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
 
     /** Each connection has its own rate, so only the one with the large write stalls, as behind a path MTU black hole. */
     @Test
-    @ExpectedFailure("Renewals wait behind a stalled Prepare, while the heartbeats pass on their own connection")
     void linksThatStallOnALargeWriteCostNoGrant() {
         startCluster();
         Leadership leadership = client.await(
