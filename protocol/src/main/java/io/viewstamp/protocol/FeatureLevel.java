@@ -162,6 +162,9 @@ public final class FeatureLevel {
     /** A node accepts peer connections with the purpose RENEWAL. */
     public static final int RENEWAL_CONNECTIONS = 5;
 
+    /** A renewal summary lists the gaps in its record, instead of subtracting them from the ages. */
+    public static final int SERVING_GAPS = 5;
+
     /** A client of this level knows the failure reasons RATE_LIMITED and CLIENT_LIMITED. */
     public static final int LIMIT_REASONS = 5;
 

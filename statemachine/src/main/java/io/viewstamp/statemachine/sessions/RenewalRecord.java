@@ -6,7 +6,10 @@ import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.RenewalNote;
 import io.viewstamp.statemachine.format.RenewalSummary;
+import io.viewstamp.statemachine.format.ServingGap;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,7 +18,8 @@ import java.util.concurrent.TimeUnit;
  * journal/decisions/renewal-records.md has the argument.
  *
  * <p>The gap between two signs of a serving primary counts as at most a third of the shortest TTL, so a client that renews
- * on time has another third left after a slow failover.
+ * on time has another third left after a slow failover. The record keeps the parts that do not count, because only a quorum can tell an
+ * outage from this replica's own pause.
  */
 public final class RenewalRecord {
     /** Keeps a summary below 2 MB. */
@@ -23,6 +27,10 @@ public final class RenewalRecord {
 
     /** A gap that exceeds its limit by more than this is an outage, of which nothing counts. */
     private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_GAP_COUNT = 32;
+
+    private record Gap(long startNanos, long endNanos) {}
 
     private final ServiceContext context;
     private final SessionTable sessions;
@@ -33,8 +41,14 @@ public final class RenewalRecord {
 
     private long lastReadNanos;
 
-    /** The record's clock, which never runs faster than the monotonic clock. */
+    /** The record's clock: the time from the first reading to the last. */
     private long clockNanos;
+
+    /** The shortest TTL at the last reading, which has determined the time until the primary's next probe. */
+    private long lastShortestTtlMillis;
+
+    /** On the record's clock, the latest first. */
+    private final ArrayDeque<Gap> gaps = new ArrayDeque<>(0);
 
     /** Every session counts as renewed at this value of the record's clock. */
     private long restartNanos;
@@ -53,19 +67,36 @@ public final class RenewalRecord {
     /** Advances the record's clock to a moment at which a primary serves. */
     void advanceClock() {
         long nowNanos = context.getNanoTime();
+        long shortestTtlMillis = sessions.getShortestTtlMillis();
         if (isClockStarted) {
-            long maxGapNanos = TimeUnit.MILLISECONDS.toNanos(sessions.getShortestTtlMillis() / 3);
+            long maxGapNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(shortestTtlMillis, lastShortestTtlMillis) / 3);
             long gapNanos = nowNanos - lastReadNanos;
-            clockNanos += gapNanos - maxGapNanos > MIN_OUTAGE_NANOS ? 0 : Math.min(gapNanos, maxGapNanos);
+            if (gapNanos > maxGapNanos) {
+                long countedNanos = gapNanos - maxGapNanos > MIN_OUTAGE_NANOS ? 0 : maxGapNanos;
+                addGap(new Gap(clockNanos + countedNanos, clockNanos + gapNanos));
+            }
+            clockNanos += gapNanos;
         }
         isClockStarted = true;
         lastReadNanos = nowNanos;
+        lastShortestTtlMillis = shortestTtlMillis;
+    }
+
+    /** At the limit, the oldest gap moves up to the next one, which makes no age older. */
+    private void addGap(Gap gap) {
+        gaps.addFirst(gap);
+        if (gaps.size() > MAX_GAP_COUNT) {
+            Gap oldest = gaps.removeLast();
+            Gap next = gaps.removeLast();
+            gaps.addLast(new Gap(next.startNanos - (oldest.endNanos - oldest.startNanos), next.endNanos));
+        }
     }
 
     /** Counts every session as renewed now, because this replica may have missed renewals. */
     public void restart() {
         advanceClock();
         restartNanos = clockNanos;
+        gaps.clear();
     }
 
     /** The opening counts as a renewal, and covers the notes that named the session before this replica knew it. */
@@ -106,7 +137,8 @@ public final class RenewalRecord {
             return;
         }
         wasExpiryPostponed = false;
-        long postponedNanos = clockNanos - postponementStartNanos;
+        long postponedNanos = TimeUnit.MILLISECONDS.toNanos(ServingGaps.subtractGaps(
+                TimeUnit.NANOSECONDS.toMillis(clockNanos - postponementStartNanos), listGaps()));
         if (postponedNanos > MIN_OUTAGE_NANOS) {
             restart();
             return;
@@ -117,7 +149,16 @@ public final class RenewalRecord {
         }
     }
 
-    /** Returns the age at the last reading of the clock, rounded down. */
+    /** Returns the gaps as ages at the last reading of the clock. */
+    List<ServingGap> listGaps() {
+        return gaps.stream()
+                .map(gap -> ServingGaps.createGap(
+                        TimeUnit.NANOSECONDS.toMillis(clockNanos - gap.startNanos),
+                        TimeUnit.NANOSECONDS.toMillis(clockNanos - gap.endNanos)))
+                .toList();
+    }
+
+    /** Returns the age at the last reading of the clock, with the gaps and rounded down. */
     long getAgeMillis(Session session) {
         return TimeUnit.NANOSECONDS.toMillis(clockNanos - Math.max(session.notedNanos, restartNanos));
     }
@@ -127,6 +168,9 @@ public final class RenewalRecord {
         onViewStarted();
         RenewalSummary.Builder summary = RenewalSummary.newBuilder();
         if (features.hasFeatureLevel(FeatureLevel.RENEWAL_RECORDS)) {
+            if (features.hasFeatureLevel(FeatureLevel.SERVING_GAPS)) {
+                summary.setListsGaps(true).addAllGaps(listGaps());
+            }
             addSessions(summary, true);
             addSessions(summary, false);
         }
@@ -135,11 +179,12 @@ public final class RenewalRecord {
 
     /** Adds either the sessions that have missed a renewal, or the others, as far as they fit. */
     private void addSessions(RenewalSummary.Builder summary, boolean isLate) {
+        List<ServingGap> subtractedGaps = summary.getListsGaps() ? List.of() : listGaps();
         for (Session session : sessions.getSessions()) {
             if (summary.getSessionIdsCount() == MAX_SUMMARY_SESSIONS) {
                 return;
             }
-            long ageMillis = getAgeMillis(session);
+            long ageMillis = ServingGaps.subtractGaps(getAgeMillis(session), subtractedGaps);
             if (isLate == (ageMillis > session.ttlMillis / 2)) {
                 summary.addSessionIds(session.id).addAgesMillis(ageMillis);
             }

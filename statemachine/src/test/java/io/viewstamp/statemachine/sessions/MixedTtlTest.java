@@ -3,7 +3,6 @@ package io.viewstamp.statemachine.sessions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.statemachine.TestGroup;
-import io.viewstamp.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class MixedTtlTest {
@@ -12,7 +11,6 @@ class MixedTtlTest {
     private final TestGroup group = TestGroup.createActive();
 
     @Test
-    @ExpectedFailure("A new session's TTL also judges the gap before it, so an ordinary gap counts as an outage")
     void sessionWithAShortTtlDelaysNoOtherExpiryAfterAViewChange() {
         long silentId = group.openSession(TTL_MILLIS);
         group.advanceTime(9000);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.Leadership;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,6 @@ class LateExpiryTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A backup takes its own pause for an outage of the group, and the lowest age of the quorum counts")
     void earlierPauseOfABackupDelaysNoExpiry() {
         silenceLeader();
         cluster.runForMillis(1_000);
