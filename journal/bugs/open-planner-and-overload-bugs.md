@@ -20,8 +20,6 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | Loads that all drop to 0 unbalance a set | The averages reach 0 at different times, and `ShardLoads` keeps the ratios of the last remainders. | `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing` |
 | A few nearly idle shards crowd all others onto one worker | Loads are relative to the present mean, so `LoadShares` counts each active shard as oversized. | `LoadChangeTest.shardsWithoutLoadStayBesideThreeNearlyIdleOnes` |
 | Load averages that restart at each grant overload a new worker | In `ShardLoads`, a new owner's first reports replace the known average. | `LoadChangeTest.averageThatRestartsWithEachGrantDoesNotOverloadANewWorker` |
-| A new short-TTL session can delay other expiries after a failover | `RenewalRecord.onSessionOpened` judges the preceding gap by the new TTL, and takes it for an outage. | `MixedTtlTest.sessionWithAShortTtlDelaysNoOtherExpiryAfterAViewChange` |
-| A backup's earlier pause can delay an expiry after a failover | The backup takes its own gap for an outage, and `QuorumAges` takes the lowest age. | `LateExpiryTest.earlierPauseOfABackupDelaysNoExpiry` |
 | A worker started during a catalog outage can block its successor | Only the namespace of the successor's first join can order a process without a number. | `TakeoverAfterCatalogOutageTest.successorReplacesAProcessThatStartedDuringTheOutage` |
 | After a catalog outage, an earlier process can replace a later one | `IdentityOrder` compares numbers if both processes have one, and first joins otherwise. That is no total order. | `UnservedShardsTest.earliestProcessDoesNotDisplaceOneThatStartedDuringACatalogOutage` |
 | After a trial import, `import --keep-leases` still refuses leases | [The name inherits the trial's wait.](import-after-trial-refuses-leases.md) | `ImportTest.importWithKeptLeasesGrantsLeasesAfterATrial` |
@@ -39,7 +37,6 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | A large scale-out can cost live workers their grants | `SetPlanner` starts 1,024 handoffs every 20 ms, without regard to those in flight. | `LateRenewalTest.scaleOutCostsNoGrant` |
 | Heavy packet loss causes view changes and lost grants | A probe's deadline is shorter than a TCP retransmission. | None: the simulator has no random packet loss, and real loss gives no certain result. |
 | A starved node just after a rolling restart can cost grants | Restarted nodes take primaries and clients while they still compile their code. | None: the simulator has no compiler. |
-| Links that drop only large packets cost short-TTL grants | Renewals wait behind the Prepare, while heartbeats pass on their own connection. The test stalls the connection by its rate. | `LateRenewalTest.linksThatStallOnALargeWriteCostNoGrant` |
 | Go, Python, Node: write bursts fail on slow links | At least 1 MiB may be in flight. A renewal behind it counts as a stall, and each move sends all calls again. | `test_slow_paths.py::test_burst_of_puts_that_fits_the_timeout_succeeds_and_costs_no_grant` |
 | Go, Python, Node: read bursts on slow links cost grants | The window counts only the bytes of requests. Moves repeat the reads, and abandoned responses still arrive. | `test_slow_paths.py::test_burst_of_gets_costs_no_grant_and_blocks_no_later_call` |
 | Go, Python, Node: a large call fails on a slow link | The stall check ignores arriving bytes and `upload_progress`. | `test_slow_paths.py::test_large_put_succeeds_on_a_slow_link` |
