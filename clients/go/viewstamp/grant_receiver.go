@@ -3,7 +3,6 @@ package viewstamp
 import (
 	"strconv"
 	"strings"
-	"time"
 
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
 )
@@ -14,40 +13,61 @@ type grantReceiver struct {
 	memberID   int64
 	// Each token is acted on once, so that a repeated report cannot revive a released shard.
 	highestTokens map[int]int64
-	// The grants that wait for a renewal.
+	// The grants that wait for a timely renewal.
 	undelivered map[int]*wire.Grant
 	// A preparation moves from here to the holder of its shard's grant.
 	preparations map[int]*preparation
+	// The resignations since the renewals have become excessively late.
+	lateResignations []resignation
 }
 
 func newGrantReceiver(membership *ShardMembership, memberID int64) *grantReceiver {
-	return &grantReceiver{membership, memberID, map[int]int64{}, map[int]*wire.Grant{}, map[int]*preparation{}}
+	return &grantReceiver{membership, memberID, map[int]int64{}, map[int]*wire.Grant{}, map[int]*preparation{}, nil}
 }
 
 func (r *grantReceiver) receiveUntilStopped() {
 	m := r.membership
-	var unusableTimeout <-chan time.Time
 	for {
-		period := m.lease.period.Load()
+		period, state := m.lease.period.Load(), m.lease.lateness.Load()
+		r.applyLateness(state)
 		r.deliverGrants()
-		if len(r.undelivered) == 0 {
-			unusableTimeout = nil
-		} else if unusableTimeout == nil {
-			unusableTimeout = time.After(m.lease.ttl)
-		}
 		select {
 		case <-m.hasUpdates:
 			for _, update := range m.takeUpdates() {
 				r.applyUpdate(update)
 			}
 		case <-period.superseded:
-		case <-unusableTimeout:
-			// Renewals that are acknowledged too late to lead with still keep the grants alive.
-			for shard := range r.undelivered {
-				r.declineGrant(shard, wire.ShardResignReason_SHARD_RESIGN_REASON_ACQUIRE_FAILED)
-			}
+		case <-state.replaced:
 		case <-m.stopped:
 			return
+		}
+	}
+}
+
+// applyLateness asks for the lost shards after a timely renewal, or gives them up after late ones.
+func (r *grantReceiver) applyLateness(state *lateness) {
+	m := r.membership
+	if state.isExcessive() {
+		// Such renewals keep the session alive, so its shards would stay unserved.
+		resignations := []resignation{}
+		for shard := range r.undelivered {
+			resignations = append(resignations, r.takeUndelivered(shard))
+		}
+		if r.lateResignations == nil {
+			r.lateResignations = []resignation{}
+			m.startOverdueRelease()
+		}
+		r.lateResignations = append(r.lateResignations, m.resignations.sendAsTimedOut(resignations)...)
+	} else if !m.lease.isLate() {
+		m.resignations.sendAllDeferred(false)
+		if resignations := r.lateResignations; resignations != nil {
+			r.lateResignations = nil
+			go func() {
+				for _, late := range resignations {
+					<-late.confirmed
+				}
+				m.finishOverdueRelease()
+			}()
 		}
 	}
 }
@@ -107,8 +127,14 @@ func (r *grantReceiver) applyGrant(shard int, grant *wire.Grant) {
 	} else if holder != nil && grant.Token == holder.ownership.token.Token && grant.ReleaseRequested {
 		holder.ownership.lose(ReleaseRequested)
 	}
+	if grant.ReleaseRequested && grant.Token >= r.highestTokens[shard] {
+		r.membership.resignations.recordReleaseRequest(shard, grant.Token)
+	}
 	if highest := r.highestTokens[shard]; grant.Token > highest || (grant.Token == highest && r.undelivered[shard] != nil) {
 		r.highestTokens[shard], r.undelivered[shard] = grant.Token, grant
+		if grant.ReleaseRequested {
+			r.membership.resignations.add(r.takeUndelivered(shard))
+		}
 	}
 }
 
@@ -116,20 +142,20 @@ func (r *grantReceiver) deliverGrants() {
 	m := r.membership
 	for shard, grant := range r.undelivered {
 		period := m.lease.period.Load()
-		if !period.isValid() {
+		if (!period.isValid() || m.lease.lateness.Load().isLate) && m.activeCtx.Err() == nil {
 			return
 		}
-		if !grant.ReleaseRequested && m.startHolder(shard, period, FencingToken{grant.Election, grant.Token}, r.preparations[shard]) {
+		if m.activeCtx.Err() == nil && m.startHolder(shard, period, FencingToken{grant.Election, grant.Token}, r.preparations[shard]) {
 			delete(r.undelivered, shard)
 			delete(r.preparations, shard)
 		} else {
-			r.declineGrant(shard, wire.ShardResignReason_SHARD_RESIGN_REASON_UNSPECIFIED)
+			m.resignations.add(r.takeUndelivered(shard))
 		}
 	}
 }
 
-func (r *grantReceiver) declineGrant(shard int, reason wire.ShardResignReason) {
-	grant := r.undelivered[shard]
+func (r *grantReceiver) takeUndelivered(shard int) resignation {
+	token := r.undelivered[shard].Token
 	delete(r.undelivered, shard)
-	go r.membership.lease.startResignation(FencingToken{grant.Election, grant.Token}, reason).waitForRelease()
+	return resignation{shard: shard, token: token, confirmed: make(chan struct{})}
 }

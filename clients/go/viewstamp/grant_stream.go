@@ -33,6 +33,7 @@ func (d *grantDispatcher) HandleResponse(response *wire.Response, _ bool) bool {
 	s, update := d.session, response.GetWatchGrants()
 	d.request.ResumeRevision = update.GetResumeRevision()
 	d.refusalCount.Store(0)
+	s.lease.acceptsResignShards.Store(update.GetAcceptsResignShards())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, grant := range update.GetGrants() {

@@ -115,7 +115,7 @@ func (h *shardHolder) releaseShard() {
 	}
 	m.lease.client.callbackOrder.finishSequence(h.sequence)
 	if stopTimer() {
-		h.finishResignation(m.lease.startResignation(h.ownership.token, h.getResignReason()))
+		h.resignShard(h.getResignReason())
 	} else {
 		<-h.ownership.released
 		m.finishOverdueRelease()
@@ -153,18 +153,20 @@ func (h *shardHolder) resignOverdueShard() {
 	m := h.membership
 	h.isOverdue.Store(true)
 	m.lease.client.logger.Warn("viewstamp: the release of a shard has timed out", "shard", h.ownership.token.Election)
-	// The mutex orders this resignation and finishOverdueRelease of other shards.
-	m.mutex.Lock()
-	m.overdueCount++
-	resignation := m.lease.startResignation(h.ownership.token, wire.ShardResignReason_SHARD_RESIGN_REASON_RELEASE_TIMED_OUT)
-	m.mutex.Unlock()
-	h.finishResignation(resignation)
+	m.startOverdueRelease()
+	h.resignShard(wire.ShardResignReason_SHARD_RESIGN_REASON_RELEASE_TIMED_OUT)
 }
 
-func (h *shardHolder) finishResignation(resignation sessionCommand) {
+func (h *shardHolder) resignShard(reason wire.ShardResignReason) {
+	h.membership.resignations.add(resignation{h.shard, h.ownership.token.Token, reason, h.ownership.released})
 	h.membership.running.Done()
-	resignation.waitForRelease()
-	close(h.ownership.released)
+}
+
+// startOverdueRelease must precede a resignation that has timed out, and finishOverdueRelease follow its confirmation.
+func (m *ShardMembership) startOverdueRelease() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.overdueCount++
 }
 
 // finishOverdueRelease asks for shards again once all callbacks that have timed out have returned.

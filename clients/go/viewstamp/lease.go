@@ -3,7 +3,6 @@ package viewstamp
 import (
 	"context"
 	"errors"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,11 +11,8 @@ import (
 	"viewstamp.io/viewstamp.git/clients/go/internal/wire"
 )
 
-const (
-	// Timers do not count a suspension of the host, so no sleep until a deadline is longer than this.
-	maxSleep          = 250 * time.Millisecond
-	renewalRetryDelay = 50 * time.Millisecond
-)
+// Timers do not count a suspension of the host, so no sleep until a deadline is longer than maxSleep.
+const maxSleep = 250 * time.Millisecond
 
 // validityPeriod lasts while the renewals extend its deadline in time. Each grant belongs to one period,
 // so a grant that was held when the deadline passed stays lost after a later renewal.
@@ -54,6 +50,9 @@ type lease struct {
 	reference *wire.SessionRef
 	ttl       time.Duration
 	period    atomic.Pointer[validityPeriod]
+	lateness  atomic.Pointer[lateness]
+	// According to the latest update of the stream of grants.
+	acceptsResignShards atomic.Bool
 
 	// The parent of all periods. Its cause is a LossReason.
 	grantsCtx    context.Context
@@ -76,6 +75,7 @@ func newLease(client *Client, channel *core.Channel, group *core.Group, info *wi
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.grantsCtx, l.cancelGrants = context.WithCancelCause(context.Background())
+	l.lateness.Store(&lateness{replaced: make(chan struct{})})
 	l.extendDeadline(sendTime)
 	return l
 }
@@ -88,7 +88,13 @@ func (l *lease) getDriftMargin() time.Duration {
 // extendDeadline checks the old deadline first, which may have passed unnoticed, as in a paused process.
 func (l *lease) extendDeadline(sendTime time.Duration) {
 	deadline, current := int64(sendTime+l.ttl-l.getDriftMargin()), l.period.Load()
-	if current != nil && current.checkDeadline() {
+	isValid := current != nil && current.checkDeadline()
+	if previous := l.lateness.Load(); previous.isLate || (current != nil && !isValid) {
+		// This precedes the next period, whose readers must not take a late session for a timely one.
+		l.lateness.Store(previous.createNext(clock.Now(), time.Duration(deadline), l.ttl))
+		defer close(previous.replaced)
+	}
+	if isValid {
 		current.deadline.Store(deadline)
 		return
 	}
@@ -99,6 +105,10 @@ func (l *lease) extendDeadline(sendTime time.Duration) {
 	if current != nil {
 		close(current.superseded)
 	}
+}
+
+func (l *lease) isLate() bool {
+	return !l.period.Load().checkDeadline() || l.lateness.Load().isLate
 }
 
 // end ends the session locally, and stops its renewals. It takes no lock of the client.
@@ -122,6 +132,11 @@ func (l *lease) createEndedError(reason string) error {
 
 // sleepUntil returns false if the session ends first.
 func (l *lease) sleepUntil(endTime time.Duration) bool {
+	return l.waitUntil(endTime, nil)
+}
+
+// waitUntil is a sleepUntil that signal ends early.
+func (l *lease) waitUntil(endTime time.Duration, signal <-chan struct{}) bool {
 	for l.ctx.Err() == nil {
 		remaining := endTime - clock.Now()
 		if remaining <= 0 {
@@ -129,6 +144,8 @@ func (l *lease) sleepUntil(endTime time.Duration) bool {
 		}
 		select {
 		case <-time.After(min(remaining, maxSleep)):
+		case <-signal:
+			return true
 		case <-l.ctx.Done():
 		case <-l.group.Context.Done():
 			l.end(context.Cause(l.group.Context).Error())
@@ -146,37 +163,35 @@ func (l *lease) watchDeadline() {
 	}
 }
 
-func (l *lease) renewPeriodically(sendTime time.Duration, loads *loadCursor) {
-	for dueTime := sendTime + l.ttl/3; l.sleepUntil(dueTime); {
-		dueTime = l.renewSession(loads.takeReports()) + l.ttl/3
-		if len(loads.unsent) > 0 {
-			dueTime = min(dueTime, clock.Now()+loadReportDelay)
+// renewPeriodically keeps a fixed rate, whether or not earlier renewals are answered.
+func (l *lease) renewPeriodically(openingTime time.Duration, loads *loadCursor) {
+	renewer, interval := l.channel.NewRenewer(l.group, l.ttl), l.ttl/3
+	defer renewer.Close()
+	// Becomes readable at the acknowledgement of a renewal that has left loads unsent.
+	var loadsDue chan struct{}
+	for dueTime := openingTime + interval; l.waitUntil(dueTime, loadsDue); {
+		if !l.sleepUntil(min(dueTime, clock.Now()+loadReportDelay)) {
+			return
 		}
-	}
-}
-
-// renewSession returns the time before the first send of the renewal that was acknowledged.
-func (l *lease) renewSession(loads []*wire.ShardLoadReport) time.Duration {
-	for startTime := clock.Now(); ; {
+		request := &wire.RenewSessionsRequest{Sessions: []*wire.SessionRef{l.reference}, ShardLoads: loads.takeReports()}
 		sendTime := clock.Now()
-		request := &wire.RenewSessionsRequest{
-			Sessions:    []*wire.SessionRef{l.reference},
-			DelayMillis: uint32(min((sendTime - startTime).Milliseconds(), math.MaxInt32)),
-			ShardLoads:  loads,
+		delay := max(0, sendTime-dueTime)
+		if sendTime >= dueTime {
+			// A late timer sends one renewal, not the missed ones.
+			dueTime = sendTime + interval - delay%interval
 		}
-		// An acknowledgement is worth less the older its send, so a late renewal is replaced.
-		options := core.CallOptions{Timeout: l.ttl / 2, Group: l.group}
-		response, failure := l.channel.StartRead(l.ctx, &wire.Request{Body: &wire.Request_RenewSessions{RenewSessions: request}}, options).Wait()
-		if ttls := response.GetRenewSessions().GetTtlMillis(); len(ttls) > 0 && ttls[0] > 0 {
-			l.extendDeadline(sendTime)
-			return sendTime
+		acknowledged := make(chan struct{})
+		if loadsDue = nil; len(loads.unsent) > 0 {
+			loadsDue = acknowledged
 		}
-		if failure == nil {
-			l.end("it has expired or was revoked")
-		}
-		if !l.sleepUntil(clock.Now() + renewalRetryDelay) {
-			return sendTime
-		}
+		renewer.StartRenewal(request, delay, func(response *wire.RenewSessionsResponse) {
+			if ttls := response.GetTtlMillis(); len(ttls) > 0 && ttls[0] > 0 {
+				l.extendDeadline(sendTime)
+			} else {
+				l.end("it has expired or was revoked")
+			}
+			close(acknowledged)
+		})
 	}
 }
 

@@ -14,12 +14,13 @@ import (
 
 // ShardMembership is a worker in a shard set, from its join to its confirmed leave.
 type ShardMembership struct {
-	lease      *lease
-	shardSet   string
-	workerName string
-	listener   *ShardListener
-	options    ShardOptions
-	reporter   preparationReporter
+	lease        *lease
+	shardSet     string
+	workerName   string
+	listener     *ShardListener
+	options      ShardOptions
+	reporter     preparationReporter
+	resignations *resignationQueue
 	// When an OnPrepare has last succeeded, or nil.
 	lastPreparedTime atomic.Pointer[time.Time]
 
@@ -64,16 +65,17 @@ func (s *Session) JoinShardSet(
 		return nil, err
 	}
 	m := &ShardMembership{
-		lease:      s.lease,
-		shardSet:   shardSet,
-		workerName: workerName,
-		listener:   listener,
-		options:    options,
-		joined:     make(chan struct{}),
-		stopped:    make(chan struct{}),
-		left:       make(chan struct{}),
-		hasUpdates: make(chan struct{}, 1),
-		holders:    map[int]*shardHolder{},
+		lease:        s.lease,
+		shardSet:     shardSet,
+		workerName:   workerName,
+		listener:     listener,
+		options:      options,
+		resignations: newResignationQueue(s.lease, shardSet),
+		joined:       make(chan struct{}),
+		stopped:      make(chan struct{}),
+		left:         make(chan struct{}),
+		hasUpdates:   make(chan struct{}, 1),
+		holders:      map[int]*shardHolder{},
 	}
 	request := options.encode()
 	request.ShardSet, request.ShardCount, request.Session = shardSet, uint32(shardCount), s.lease.reference
@@ -278,6 +280,7 @@ func (m *ShardMembership) startLeave(reason LossReason, leaveTimeout time.Durati
 		command := m.lease.startCommand(&wire.Command{Body: &wire.Command_StartLeavingShardSet{StartLeavingShardSet: m.createLeaveRequest()}})
 		m.leaveStart = &command
 	}
+	m.resignations.sendAllDeferred(true)
 	// No holder starts from here on.
 	if leaveTimeout <= 0 {
 		m.cancelGrants(reason)

@@ -1,5 +1,7 @@
 import type { ShardMembership } from "./membership.js";
 import { Preparation } from "./preparation.js";
+import type { Resignation } from "./resignations.js";
+import { Latch } from "./waiting.js";
 import { type Grant, Grant_Kind, type GrantsUpdate } from "./wire/elections_pb.js";
 import { ShardResignReason } from "./wire/shards_pb.js";
 
@@ -8,7 +10,7 @@ export class GrantReceiver {
   readonly #membership: ShardMembership;
   /** Each token is acted on once, so that a repeated report cannot revive a released shard. */
   readonly #highestTokens = new Map<number, bigint>();
-  /** The grants that wait for a renewal. */
+  /** The grants that wait for a timely renewal. */
   readonly #undelivered = new Map<number, Grant>();
   /** A preparation moves from here to the holder of its shard's grant. */
   readonly #preparations = new Map<number, Preparation>();
@@ -16,7 +18,8 @@ export class GrantReceiver {
   #earlyUpdates: GrantsUpdate[] | undefined = [];
   /** Defined from `start` to `stop`. */
   #memberId: bigint | undefined;
-  #unusableTimer: NodeJS.Timeout | undefined;
+  /** The confirmations of the resignations since the renewals have become excessively late. */
+  #lateConfirmations: Latch[] | undefined;
 
   constructor(membership: ShardMembership) {
     this.#membership = membership;
@@ -34,7 +37,6 @@ export class GrantReceiver {
     this.#memberId = undefined;
     this.#undelivered.clear();
     this.#highestTokens.clear();
-    clearTimeout(this.#unusableTimer);
   }
 
   addUpdate(update: GrantsUpdate): void {
@@ -61,26 +63,34 @@ export class GrantReceiver {
   deliverGrants(): void {
     const membership = this.#membership;
     for (const [shard, grant] of this.#undelivered) {
-      if (membership.lease.period.getEndReason()) break;
-      if (grant.releaseRequested || membership.isLeaving) {
-        this.#declineGrant(shard, grant, ShardResignReason.UNSPECIFIED);
+      if (membership.isLeaving) {
+        membership.resignations.add(this.#takeUndelivered(shard, grant));
+      } else if (membership.lease.isLate()) {
+        break;
       } else {
         membership.startHolder(shard, grant.election, grant.token, this.#preparations.get(shard));
         this.#undelivered.delete(shard);
         this.#preparations.delete(shard);
       }
     }
-    if (this.#undelivered.size === 0) {
-      clearTimeout(this.#unusableTimer);
-      this.#unusableTimer = undefined;
-      return;
+  }
+
+  /** Asks for the lost shards after a timely renewal, or gives them up after late ones. */
+  onRenewed(): void {
+    const membership = this.#membership;
+    const { lease, resignations } = membership;
+    if (lease.lateness.isExcessive()) {
+      // Such renewals keep the session alive, so its shards would stay unserved.
+      const undelivered = [...this.#undelivered].map(([shard, grant]) => this.#takeUndelivered(shard, grant));
+      if (!this.#lateConfirmations) membership.startOverdueRelease();
+      this.#lateConfirmations = (this.#lateConfirmations ?? []).concat(resignations.sendAsTimedOut(undelivered));
+    } else if (!lease.lateness.isLate) {
+      resignations.sendAllDeferred();
+      this.deliverGrants();
+      const confirmations = this.#lateConfirmations?.map((confirmed) => confirmed.wait());
+      this.#lateConfirmations = undefined;
+      if (confirmations) void Promise.all(confirmations).then(() => membership.finishOverdueRelease());
     }
-    // Renewals that are acknowledged too late to lead with still keep the grants alive.
-    this.#unusableTimer ??= setTimeout(() => {
-      this.#unusableTimer = undefined;
-      for (const [shard, grant] of this.#undelivered)
-        this.#declineGrant(shard, grant, ShardResignReason.ACQUIRE_FAILED);
-    }, membership.lease.ttlMs);
   }
 
   endPreparations(): void {
@@ -94,15 +104,18 @@ export class GrantReceiver {
     if (ownership && grant.token > ownership.token) ownership.lose("deadline_passed");
     if (ownership && grant.token === ownership.token && grant.releaseRequested) ownership.lose("release_requested");
     const highestToken = this.#highestTokens.get(shard) ?? 0n;
+    const { resignations } = this.#membership;
+    if (grant.releaseRequested && grant.token >= highestToken) resignations.recordReleaseRequest(shard, grant.token);
     if (grant.token > highestToken || (grant.token === highestToken && this.#undelivered.has(shard))) {
       this.#highestTokens.set(shard, grant.token);
       this.#undelivered.set(shard, grant);
+      if (grant.releaseRequested) resignations.add(this.#takeUndelivered(shard, grant));
     }
   }
 
-  #declineGrant(shard: number, { election, token }: Grant, reason: ShardResignReason): void {
+  #takeUndelivered(shard: number, { token }: Grant): Resignation {
     this.#undelivered.delete(shard);
-    void this.#membership.lease.resign(election, token, reason);
+    return { shard, token, reason: ShardResignReason.UNSPECIFIED, confirmed: new Latch() };
   }
 
   #applyPreparations(update: GrantsUpdate): void {

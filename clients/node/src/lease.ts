@@ -2,6 +2,7 @@ import type { Client } from "./client.js";
 import { leaseClock } from "./clock.js";
 import { type CallLimits, type CommandBody, getBody } from "./core/call.js";
 import type { Channel } from "./core/channel.js";
+import { Renewer } from "./core/renewals.js";
 import type { Group } from "./core/router.js";
 import {
   createError,
@@ -11,9 +12,10 @@ import {
   SessionEndedError,
   type ViewstampError,
 } from "./errors.js";
+import { Lateness } from "./lateness.js";
 import type { Leadership, LossReason } from "./leadership.js";
-import type { LoadCursor, LoadReport } from "./loads.js";
-import { type Latch, Notifier, waitForPromise } from "./waiting.js";
+import type { LoadCursor } from "./loads.js";
+import { blockThread, type Latch, Notifier, waitForPromise } from "./waiting.js";
 import { FailureCode } from "./wire/failure_pb.js";
 import type { CommandResult } from "./wire/namespace_pb.js";
 import type { SessionInfo } from "./wire/sessions_pb.js";
@@ -21,7 +23,9 @@ import type { ShardResignReason } from "./wire/shards_pb.js";
 
 /** Timers do not count a suspension of the host, so no sleep until a deadline is longer than this. */
 const MAX_SLEEP_MS = 250;
-const RENEWAL_RETRY_DELAY_MS = 50;
+/** After a stall of the event loop, a renewal may block it for this part of that stall, up to a limit. */
+const RESPONSE_WAIT_DIVISOR = 20;
+const MAX_RESPONSE_WAIT_MS = 100;
 /** Separates the renewals of a session whose loads do not fit into one. */
 const LOAD_REPORT_DELAY_MS = 100;
 
@@ -72,12 +76,17 @@ export class Lease {
   period: ValidityPeriod;
   /** Shard tokens up to this revision belong to memberships that have left. */
   lastLeaveRevision = 0n;
-  /** Runs when a renewal has started another period. */
-  onNewPeriod: (() => void) | undefined;
+  /** According to the latest update of the stream of grants. */
+  acceptsResignShards = false;
+  readonly lateness = new Lateness();
+  /** Runs at each acknowledgement from a passed deadline up to the first timely one. */
+  onRecovery: (() => void) | undefined;
   readonly #controller = new AbortController();
   readonly #changed = new Notifier();
   readonly #openingTime: number;
   #acceptsGrants = true;
+  /** By how much the latest sleep has exceeded its time. */
+  #stallMs = 0;
   /** Set if the session has ended locally while the cluster may still have it. */
   #abandonCause: string | undefined;
 
@@ -97,6 +106,10 @@ export class Lease {
   start(loads: LoadCursor): void {
     void this.#watchDeadline();
     void this.#renewPeriodically(loads);
+  }
+
+  isLate(): boolean {
+    return this.lateness.isLate || this.period.getEndReason() !== undefined;
   }
 
   /** Makes all present and future grants invalid. */
@@ -180,56 +193,75 @@ export class Lease {
 
   /** Ends the grants at the deadline, also if the application does not check them. */
   async #watchDeadline(): Promise<void> {
-    while (await this.#sleepUntil(this.period.deadline)) {
+    while (await this.#sleepUntil(() => this.period.deadline)) {
       if (this.period.getEndReason()) await this.#changed.wait(MAX_SLEEP_MS);
     }
   }
 
+  /** Keeps a fixed rate, whether or not earlier renewals are answered. */
   async #renewPeriodically(loads: LoadCursor): Promise<void> {
-    for (let dueTime = this.#openingTime + this.ttlMs / 3; await this.#sleepUntil(dueTime);) {
-      dueTime = (await this.#renewSession(loads.takeReports())) + this.ttlMs / 3;
-      if (loads.hasUnsentLoads()) dueTime = Math.min(dueTime, leaseClock.readMs() + LOAD_REPORT_DELAY_MS);
+    const renewer = new Renewer(this.channel, this.group, this.ttlMs);
+    const intervalMs = this.ttlMs / 3;
+    let dueTime = this.#openingTime + intervalMs;
+    let loadReportTime = Infinity;
+    while (await this.#sleepUntil(() => Math.min(dueTime, loadReportTime))) {
+      const shardLoads = loads.takeReports();
+      const sendTime = leaseClock.readMs();
+      const delayMs = Math.max(0, sendTime - dueTime);
+      // A late timer sends one renewal, not the missed ones.
+      if (sendTime >= dueTime) dueTime = sendTime + intervalMs - (delayMs % intervalMs);
+      loadReportTime = Infinity;
+      renewer.startRenewal(
+        (delayMillis) => ({ case: "renewSessions", value: { sessions: [this.reference], delayMillis, shardLoads } }),
+        delayMs,
+        ({ ttlMillis }) => {
+          if (ttlMillis[0]) this.#extendDeadline(sendTime);
+          else this.end("it has expired or was revoked");
+          if (!loads.hasUnsentLoads()) return;
+          loadReportTime = leaseClock.readMs() + LOAD_REPORT_DELAY_MS;
+          this.#changed.notify();
+        },
+      );
+      this.#waitForResponseAfterStall(sendTime);
     }
+    renewer.close();
   }
 
-  /** Returns the time before the first send of the renewal that was acknowledged. */
-  async #renewSession(shardLoads: LoadReport[]): Promise<number> {
-    // An acknowledgement is worth less the older its send, so a late renewal is replaced.
-    const limits = { timeoutMs: Math.min(this.ttlMs / 2, 2 ** 31 - 1), signal: this.signal, group: this.group };
-    for (const startTime = leaseClock.readMs(); ;) {
-      const sendTime = leaseClock.readMs();
-      const delayMillis = Math.min(Math.floor(sendTime - startTime), 2 ** 31 - 1);
-      const value = { sessions: [this.reference], delayMillis, shardLoads };
-      const response = await this.channel.read({ case: "renewSessions", value }, limits).catch(() => undefined);
-      if (response) {
-        if (getBody(response, "renewSessions").ttlMillis[0]) this.#extendDeadline(sendTime);
-        else this.end("it has expired or was revoked");
-        return sendTime;
-      }
-      if (!(await this.#sleepUntil(leaseClock.readMs() + RENEWAL_RETRY_DELAY_MS))) return sendTime;
+  /**
+   * The event loop reads its sockets right after this timer, and then not until after its next stall. If the deadline
+   * may pass in that stall, the response gets the time to arrive first.
+   */
+  #waitForResponseAfterStall(now: number): void {
+    const remainingMs = this.period.deadline - now;
+    if (remainingMs > 0 && remainingMs < 2 * this.#stallMs) {
+      blockThread(Math.min(this.#stallMs / RESPONSE_WAIT_DIVISOR, MAX_RESPONSE_WAIT_MS, remainingMs / 2));
     }
   }
 
   /** Checks the old deadline first, which may have passed unnoticed, as in a blocked event loop. */
   #extendDeadline(sendTime: number): void {
     const deadline = sendTime + this.ttlMs - this.driftMarginMs;
-    if (!this.period.getEndReason()) {
-      this.period.deadline = deadline;
-    } else if (this.#acceptsGrants) {
-      this.period = this.#createPeriod(deadline);
+    const hasEnded = this.period.getEndReason() !== undefined;
+    if (!this.#acceptsGrants) return;
+    if (hasEnded) this.period = this.#createPeriod(deadline);
+    else this.period.deadline = deadline;
+    if (hasEnded || this.lateness.isLate) {
+      this.lateness.recordAcknowledgement(leaseClock.readMs(), deadline, this.ttlMs);
       this.#changed.notify();
-      this.onNewPeriod?.();
+      this.onRecovery?.();
     }
   }
 
   /** Returns false if the session ends first. */
-  async #sleepUntil(endTime: number): Promise<boolean> {
+  async #sleepUntil(getEndTime: () => number): Promise<boolean> {
     for (;;) {
       if (this.group.endError) this.end(this.group.endError.message);
       if (this.signal.aborted) return false;
-      const remainingMs = endTime - leaseClock.readMs();
-      if (remainingMs <= 0) return true;
-      await this.#changed.wait(Math.min(remainingMs, MAX_SLEEP_MS));
+      const now = leaseClock.readMs();
+      const sleepMs = Math.min(getEndTime() - now, MAX_SLEEP_MS);
+      if (sleepMs <= 0) return true;
+      await this.#changed.wait(sleepMs);
+      this.#stallMs = leaseClock.readMs() - now - sleepMs;
     }
   }
 }

@@ -9,6 +9,7 @@ import type { Leadership, LossReason } from "./leadership.js";
 import type { Lease } from "./lease.js";
 import { type Preparation, PreparationReporter } from "./preparation.js";
 import { executeJoin } from "./process-record.js";
+import { ResignationQueue } from "./resignations.js";
 import { ShardHolder } from "./shard-holder.js";
 import type { ShardListener, ShardSettings } from "./shard-options.js";
 import { Latch } from "./waiting.js";
@@ -33,6 +34,8 @@ export class ShardMembership {
   readonly receiver = new GrantReceiver(this);
   /** @internal */
   readonly reporter = new PreparationReporter(this);
+  /** @internal */
+  readonly resignations: ResignationQueue;
   /** @internal The holders whose grants are not known to be lost. */
   readonly holders = new Map<number, ShardHolder>();
   /** @internal Set once the leave has started and no callback runs, here and in the session's earlier memberships. */
@@ -61,6 +64,7 @@ export class ShardMembership {
     this.workerName = workerName;
     this.listener = listener;
     this.settings = settings;
+    this.resignations = new ResignationQueue(lease, shardSet);
   }
 
   /** Returns the grant of `shard` if it is valid now and its `onAcquired` has started. */
@@ -149,6 +153,8 @@ export class ShardMembership {
       this.#leaveStart = this.lease.runRelease({ case: "startLeavingShardSet", value: this.#createLeaveRequest() });
     }
     this.receiver.endPreparations();
+    this.receiver.deliverGrants();
+    this.resignations.recordLeave();
     const timer = leaveTimeoutMs > 0 ? setTimeout(endGrants, leaveTimeoutMs) : undefined;
     if (!timer) endGrants();
     if (this.#runningCount === 0) this.#idle.set();
@@ -165,13 +171,17 @@ export class ShardMembership {
   }
 
   /** @internal The callbacks of a holder have finished or are overdue. */
-  onHolderStopped(isOverdue: boolean): void {
-    if (isOverdue) this.#overdueCount++;
+  onHolderStopped(): void {
     if (--this.#runningCount === 0 && this.isLeaving) this.#idle.set();
   }
 
+  /** @internal Must precede a resignation that has timed out, and `finishOverdueRelease` follow its confirmation. */
+  startOverdueRelease(): void {
+    this.#overdueCount++;
+  }
+
   /** @internal Asks for shards again once all overdue callbacks have finished. */
-  onOverdueHolderFinished(): void {
+  finishOverdueRelease(): void {
     if (--this.#overdueCount > 0 || this.isLeaving) return;
     const value = { shardSet: this.shardSet, session: this.lease.reference };
     void this.lease.runRelease({ case: "clearStuckMember", value });

@@ -43,9 +43,9 @@ export class Session {
       // A close of the client must still wait for the session's callbacks.
       void this.close();
     });
-    lease.onNewPeriod = () => {
+    lease.onRecovery = () => {
       for (const candidacy of this.#candidacies.values()) candidacy.changed.notify();
-      for (const membership of this.#updateReceivers) membership.receiver.deliverGrants();
+      for (const membership of this.#updateReceivers) membership.receiver.onRenewed();
     };
     lease.start(
       new LoadCursor(this.id, () => [...this.#updateReceivers].flatMap((entry) => entry.listHoldersWithLoad())),
@@ -189,6 +189,7 @@ export class Session {
         const update = getBody(response, "watchGrants");
         resumeRevision = update.resumeRevision;
         refusalCount = 0;
+        lease.acceptsResignShards = update.acceptsResignShards;
         // The application's code must not run within a call of the channel.
         queueMicrotask(() => this.#applyUpdate(update));
         return true;

@@ -56,9 +56,9 @@ export class ShardHolder {
     clearTimeout(this.#releaseTimer);
     if (this.#isOverdue) {
       await ownership.released.wait();
-      membership.onOverdueHolderFinished();
+      membership.finishOverdueRelease();
     } else {
-      await this.#resign(this.#getResignReason());
+      this.#resign(this.#getResignReason());
     }
   }
 
@@ -123,19 +123,18 @@ export class ShardHolder {
     if (!settings.forcedRelease) return;
     this.#releaseTimer = setTimeout(() => {
       this.#isOverdue = true;
-      void this.#resign(ShardResignReason.RELEASE_TIMED_OUT);
+      this.membership.startOverdueRelease();
+      this.#resign(ShardResignReason.RELEASE_TIMED_OUT);
       lease.client.logWarning(
         `the release of "${this.ownership.election}" has exceeded releaseTimeoutMs=${settings.releaseTimeoutMs}`,
       );
     }, timeoutMs);
   }
 
-  async #resign(reason: ShardResignReason): Promise<void> {
-    const { membership, ownership } = this;
-    const resignation = membership.lease.resign(ownership.election, ownership.token, reason);
-    membership.onHolderStopped(this.#isOverdue);
-    await resignation;
-    ownership.released.set();
+  #resign(reason: ShardResignReason): void {
+    const { membership, shard, ownership } = this;
+    membership.resignations.add({ shard, token: ownership.token, reason, confirmed: ownership.released });
+    membership.onHolderStopped();
   }
 
   /** Accounts for a handoff that has become a loss while it waited for `onAcquired`. */

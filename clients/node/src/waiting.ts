@@ -92,6 +92,10 @@ export function setTimeoutAfterIo(callback: () => void, delayMs: number): NodeJS
   return setTimeout(() => setImmediate(callback), delayMs);
 }
 
+export function blockThread(durationMs: number): void {
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, durationMs);
+}
+
 /** Returns a jittered delay that doubles with each failure. */
 export function computeBackoff(failureCount: number, firstMs: number, limitMs: number): number {
   return (Math.min(limitMs, firstMs * 2 ** failureCount) * (1 + Math.random())) / 2;

@@ -1,4 +1,4 @@
-"""The leadership deadline, on a clock that the test sets and a channel that it answers."""
+"""The leadership deadline, on a clock that the test sets and renewals that it answers."""
 
 import asyncio
 import sys
@@ -20,20 +20,23 @@ class Fixture:
         self.now = 0
         monkeypatch.setattr(clock, "get_time", lambda: self.now)
         self.renewals = asyncio.Queue()
+        renewer = SimpleNamespace(
+            start_renewal=lambda request, due_time, handler: self.renewals.put_nowait(handler)
+        )
+        monkeypatch.setattr("viewstamp.aio._lease.Renewer", lambda channel, ttl: renewer)
         channel = SimpleNamespace(
-            pool=SimpleNamespace(is_inherited=lambda: False),
+            pool=SimpleNamespace(is_inherited=lambda: False, is_closed=False),
+            group_id=1,
             group_end_listeners=set(),
-            start_call=self.renewals.put_nowait,
-            cancel_call=lambda call: None,
         )
         self.lease = Lease(channel, 1, proto.SessionInfo(ttl_millis=10_000), first_send_time=0)
         self.leadership = aio.Leadership(self.lease, FencingToken("e", 1), timeout=1)
 
     async def renew(self, send_time, response_time):
         self.now = send_time
-        call = await self.renewals.get()
+        handle_response = await self.renewals.get()
         self.now = response_time
-        call.handle_response(proto.Response(renew_sessions={"ttl_millis": [10_000]}))
+        handle_response(proto.Response(renew_sessions={"ttl_millis": [10_000]}))
         await asyncio.sleep(0)
 
 

@@ -161,7 +161,6 @@ async def count_successes(calls):
     return sum(not isinstance(result, Exception) for result in results)
 
 
-@expect_failure("A late renewal counts as a stall, and each move sends all writes again")
 def test_burst_of_puts_that_fits_the_timeout_succeeds_and_costs_no_grant(loop):
     put_count = 80
 
@@ -174,7 +173,6 @@ def test_burst_of_puts_that_fits_the_timeout_succeeds_and_costs_no_grant(loop):
     assert loop.run_until_complete(run_client()) == (put_count, [])
 
 
-@expect_failure("The window counts only the bytes of requests, and each move repeats all reads")
 def test_burst_of_gets_costs_no_grant_and_blocks_no_later_call(loop):
     async def run_client():
         async with start_group() as (namespace, nodes):
@@ -187,7 +185,6 @@ def test_burst_of_gets_costs_no_grant_and_blocks_no_later_call(loop):
     assert loop.run_until_complete(run_client()) == (1, [])
 
 
-@expect_failure("The upload of a request does not count as progress, and each move restarts it")
 def test_large_put_succeeds_on_a_slow_link(loop):
     async def run_client():
         async with start_group(bytes_per_second=200_000) as (namespace, _):

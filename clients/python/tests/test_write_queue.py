@@ -74,11 +74,14 @@ def test_oldest_pending_write_limits_the_numbers(queue):
     assert send_writes(queue) == [(MAX_PENDING_WRITES + 1, MAX_PENDING_WRITES + 1)]
 
 
-def test_overload_pauses_for_the_delay_and_shrinks_the_window(queue):
-    add_writes(queue, 2000)
-    queue.record_overload(now=0, min_delay_seconds=1)
+def test_overload_pauses_for_the_delay_and_halves_the_writes_in_flight(queue):
+    calls = add_writes(queue, 2000)
+    for call in calls[: len(send_writes(queue))]:
+        end_attempt(queue, call)
+        queue.record_overload(call, now=0, delay_seconds=1)
+        queue.retry_call(call)
     assert send_writes(queue, now=0.99) == []
-    assert len(send_writes(queue, now=1)) == 512
+    assert len(send_writes(queue, now=1.005)) == 512
 
 
 def test_writes_behind_a_refused_one_are_certain_after_an_eviction(queue):

@@ -13,7 +13,7 @@ func TestByteWindowFollowsTheRateOfResults(t *testing.T) {
 	} {
 		for range 200 {
 			now += time.Millisecond
-			window.recordResult(now, step.bytesPerMillisecond)
+			window.recordResult(now, step.bytesPerMillisecond, 0)
 		}
 		if limit := window.getLimit(now); limit != step.expectedLimit {
 			t.Errorf("limit=%d at %d bytes per millisecond, expected %d", limit, step.bytesPerMillisecond, step.expectedLimit)

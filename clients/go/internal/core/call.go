@@ -75,9 +75,10 @@ type Call struct {
 	// The links of queue, while isQueued is set.
 	previous, next *Call
 	isQueued       bool
-	// The node and request id of the awaited attempt.
+	// The node, request id and start of the awaited attempt.
 	node      *node
 	attemptID uint64
+	sendTime  time.Duration
 
 	// The request number of a write; 0 before its first attempt.
 	number uint64
@@ -85,9 +86,6 @@ type Call struct {
 	isUnresolved bool
 	// The write is a join with hashes_keys, which a node below keyHashingLevel would ignore.
 	hashesKeys bool
-
-	// Only a renewal with a timeout has one.
-	duplicate *duplicate
 
 	// Only a stream has these.
 	streamRequest *wire.Request
@@ -145,9 +143,6 @@ func (c *Call) complete(response *wire.Response, failure *Failure) {
 	if c.stopCancellation != nil {
 		c.stopCancellation()
 	}
-	if c.duplicate != nil {
-		c.duplicate.endAttempt()
-	}
 	close(c.Done)
 	if c.onDone != nil {
 		c.onDone()
@@ -169,16 +164,12 @@ func (c *Call) fail(failure *Failure) {
 	c.complete(nil, failure)
 }
 
+// sendAttempt encodes only the fields that differ between attempts, and appends the stored body to them.
 func (c *Call) sendAttempt(member *node, groupID uint64, now time.Duration) {
-	c.node, c.attemptID = member, member.addHandler(c)
-	c.writeRequest(member, c.attemptID, groupID, now)
-}
-
-// writeRequest encodes only the fields that differ between attempts, and appends the stored body to them.
-func (c *Call) writeRequest(member *node, attemptID, groupID uint64, now time.Duration) {
+	c.node, c.attemptID, c.sendTime = member, member.addHandler(c), now
 	connection := member.connection
 	offset := connection.beginFrame()
-	output := appendVarintField(connection.output, requestIDField, attemptID)
+	output := appendVarintField(connection.output, requestIDField, c.attemptID)
 	output = appendVarintField(output, requestGroupIDField, groupID)
 	if c.deadline != never {
 		output = appendVarintField(output, requestTimeoutField, uint64(max(1, min((c.deadline-now).Milliseconds(), math.MaxInt32))))

@@ -14,7 +14,8 @@ const (
 	tickInterval     = 10 * time.Millisecond
 	maxFailoverCount = 6
 	// resolveDelay is how long the calls may lack a working member before any node is asked for the route.
-	resolveDelay = 500 * time.Millisecond
+	resolveDelay           = 500 * time.Millisecond
+	firstReadResponseBytes = 64 << 10
 )
 
 // Channel sends the calls of one namespace to a member of its group, until each has a result.
@@ -23,12 +24,12 @@ type Channel struct {
 	Namespace string
 	pool      *Pool
 
-	renewals callQueue
+	renewers map[*Renewer]struct{}
 	// Streams of grants, and the registration.
 	urgentCalls        callQueue
 	reads              callQueue
 	writes             writeQueue
-	queues             [4]*callQueue
+	queues             [3]*callQueue
 	establishedStreams map[*Call]struct{}
 	isRegistering      bool
 
@@ -43,17 +44,18 @@ type Channel struct {
 	// The moves since the last response. They lengthen the silence before a ping.
 	failoverCount int
 	// Since when the calls have had no result.
-	unservedSince time.Duration
-	nextDeadline  time.Duration
-	timer         *time.Timer
-	isScheduled   bool
+	unservedSince   time.Duration
+	lastServiceTime time.Duration
+	nextDeadline    time.Duration
+	timer           *time.Timer
+	isScheduled     bool
 }
 
 func newChannel(pool *Pool, namespace string) *Channel {
 	c := &Channel{
 		Namespace:          namespace,
 		pool:               pool,
-		renewals:           newCallQueue(),
+		renewers:           map[*Renewer]struct{}{},
 		urgentCalls:        newCallQueue(),
 		reads:              newCallQueue(),
 		writes:             writeQueue{callQueue: newCallQueue()},
@@ -61,7 +63,8 @@ func newChannel(pool *Pool, namespace string) *Channel {
 		unservedSince:      never,
 		nextDeadline:       never,
 	}
-	c.queues = [...]*callQueue{&c.renewals, &c.urgentCalls, &c.reads, &c.writes.callQueue}
+	c.reads.byteWindow.firstResponseBytes = firstReadResponseBytes
+	c.queues = [...]*callQueue{&c.urgentCalls, &c.reads, &c.writes.callQueue}
 	return c
 }
 
@@ -72,13 +75,9 @@ func (c *Channel) StartWrite(ctx context.Context, command *wire.Command, options
 	return c.startCall(ctx, call)
 }
 
-// StartRead queues a request that may be repeated: a read or a renewal.
+// StartRead queues a request that may be repeated.
 func (c *Channel) StartRead(ctx context.Context, request *wire.Request, options CallOptions) *Call {
-	call := newCall(ctx, c, c.selectQueue(request), request, options)
-	if interval := options.Timeout / duplicateDivisor; call.queue == &c.renewals && interval > 0 {
-		call.duplicate = &duplicate{interval: interval, dueTime: getTime() + interval}
-	}
-	return c.startCall(ctx, call)
+	return c.startCall(ctx, newCall(ctx, c, &c.reads, request, options))
 }
 
 // StartStream queues a stream. ctx and options.Timeout limit only the time until its first response.
@@ -132,14 +131,10 @@ func (c *Channel) describeProblem() string {
 
 // selectQueue runs without the pool's mutex.
 func (c *Channel) selectQueue(request *wire.Request) *callQueue {
-	switch request.Body.(type) {
-	case *wire.Request_RenewSessions:
-		return &c.renewals
-	case *wire.Request_WatchGrants:
+	if request.GetWatchGrants() != nil {
 		return &c.urgentCalls
-	default:
-		return &c.reads
 	}
+	return &c.reads
 }
 
 // startCall takes the pool's mutex.
@@ -186,6 +181,9 @@ func (c *Channel) close() {
 		c.member.sendRequest(request, handlerFunc(func(*wire.Response) {}))
 	}
 	c.failCalls(c.listCalls(), errClosed)
+	for renewer := range c.renewers {
+		renewer.close()
+	}
 	if c.timer != nil {
 		c.timer.Stop()
 	}
@@ -217,7 +215,9 @@ func (c *Channel) scheduleSend() {
 func (c *Channel) sendCalls() {
 	if !slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.first != nil }) {
 		c.unservedSince, c.nextDeadline = never, never
-		c.stopResolver()
+		if len(c.renewers) == 0 {
+			c.stopResolver()
+		}
 		return
 	}
 	now := getTime()
@@ -225,9 +225,7 @@ func (c *Channel) sendCalls() {
 	if c.timer == nil {
 		c.timer = time.AfterFunc(tickInterval, c.runTimer)
 	}
-	if c.selector == nil || now-c.unservedSince > resolveDelay {
-		c.pollResolver(now)
-	}
+	c.resolveIfUnserved(c.unservedSince, now)
 	member, mayWrite := c.selectMember(now)
 	if member == nil {
 		return
@@ -236,9 +234,9 @@ func (c *Channel) sendCalls() {
 		c.startRegistration(createRegistration())
 	}
 	isProbed := c.selector.isProbed(member, now)
-	for _, queue := range []*callQueue{&c.renewals, &c.urgentCalls, &c.reads} {
+	for _, queue := range []*callQueue{&c.urgentCalls, &c.reads} {
 		for call := queue.findSendable(now); call != nil; call = queue.findSendable(now) {
-			if isProbed && queue.inFlightCount > 0 && queue != &c.renewals {
+			if isProbed && queue.inFlightCount > 0 {
 				break
 			}
 			queue.recordAttemptStart(call, now)
@@ -266,7 +264,8 @@ func (c *Channel) selectMember(now time.Duration) (member *node, mayWrite bool) 
 		return nil, false
 	}
 	current := c.member
-	isStalled := slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.isStalled(now) })
+	isStalled := current != nil &&
+		slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.isStalled(now, current.getProgressTime()) })
 	if isStalled {
 		c.selector.findMember(current).demotedUntil = now + stallDemotion
 	}
@@ -299,8 +298,8 @@ func (c *Channel) runTimer() {
 		c.expireCalls(now)
 	}
 	if c.member != nil {
-		c.duplicateLateRenewals(now)
 		lateDelay := c.member.getLateDelay() << max(0, c.failoverCount-2)
+		lateDelay += c.member.getTransferTime(c.reads.inFlightBytes+c.writes.inFlightBytes, now)
 		if slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.getWait(now) > lateDelay }) {
 			c.member.pingIfSilent(now, lateDelay)
 		}

@@ -32,6 +32,8 @@ const (
 	headerBytes      = 4
 	bufferBytes      = 64 << 10
 	maxResponseBytes = 1 << 30
+	// segmentBytes is the size of a TLS record, and so the least progress that either end can observe.
+	segmentBytes = 16 << 10
 )
 
 // connection is one TCP connection, with a goroutine that reads and one that writes.
@@ -45,7 +47,9 @@ type connection struct {
 	cancel context.CancelFunc
 	// A result of getTime.
 	lastReceiveTime atomic.Int64
-	hasOutput       chan struct{}
+	// When the connection has last been seen to carry a backlog or a large frame.
+	progressTime atomic.Int64
+	hasOutput    chan struct{}
 	// The frames that the writing goroutine has not taken. Guarded by the pool's mutex.
 	output []byte
 
@@ -53,6 +57,9 @@ type connection struct {
 	socket net.Conn
 	stream net.Conn
 	reader *bufio.Reader
+	// The length of the frame that is being read, or has been read last.
+	frameBytes    int
+	isInsideFrame bool
 }
 
 func (c *connection) run(hello *wire.Hello) {
@@ -167,7 +174,11 @@ func (c *connection) exchangeHello(hello *wire.Hello) (*wire.HelloReply, error) 
 // Read records the time of each read, so that a large response does not count as silence.
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.stream.Read(buffer)
-	c.lastReceiveTime.Store(int64(getTime()))
+	now := int64(getTime())
+	c.lastReceiveTime.Store(now)
+	if c.isInsideFrame && c.frameBytes > segmentBytes {
+		c.progressTime.Store(now)
+	}
 	return count, err
 }
 
@@ -181,6 +192,7 @@ func (c *connection) readFrame(message proto.Message, maxBytes uint32) error {
 		return fmt.Errorf("a frame of %d bytes exceeds the limit of %d bytes", length, maxBytes)
 	}
 	var frame []byte
+	c.frameBytes, c.isInsideFrame = int(length), true
 	if size := headerBytes + int(length); size > bufferBytes {
 		frame = make([]byte, size)
 		_, err = io.ReadFull(c.reader, frame)
@@ -188,7 +200,7 @@ func (c *connection) readFrame(message proto.Message, maxBytes uint32) error {
 		// frame stays valid until the next read.
 		_, err = c.reader.Discard(size)
 	}
-	if err != nil {
+	if c.isInsideFrame = false; err != nil {
 		return err
 	}
 	return proto.Unmarshal(frame[headerBytes:], message)
@@ -199,15 +211,20 @@ func (c *connection) hasBufferedFrame() bool {
 	return len(buffered) >= headerBytes && uint32(len(buffered)-headerBytes) >= binary.BigEndian.Uint32(buffered)
 }
 
+type receivedResponse struct {
+	*wire.Response
+	frameBytes int
+}
+
 // readResponses takes the pool's mutex once for all responses that have arrived together.
 func (c *connection) readResponses() error {
-	var responses []*wire.Response
+	var responses []receivedResponse
 	for {
 		response := new(wire.Response)
 		if err := c.readFrame(response, maxResponseBytes); err != nil {
 			return err
 		}
-		responses = append(responses, response)
+		responses = append(responses, receivedResponse{response, c.frameBytes})
 		if !c.hasBufferedFrame() {
 			c.runIfCurrent(func() { c.node.dispatchResponses(responses) })
 			clear(responses)

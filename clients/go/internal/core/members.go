@@ -45,10 +45,11 @@ type memberSelector struct {
 	subscribedConnection *connection
 }
 
-func (s *memberSelector) offerRoute(route *wire.Route) {
+// offerRoute reports whether route has a new view.
+func (s *memberSelector) offerRoute(route *wire.Route) bool {
 	order := cmp.Or(cmp.Compare(route.Epoch, s.epoch), cmp.Compare(route.View, s.view))
 	if order < 0 {
-		return
+		return false
 	}
 	if order > 0 || route.Primary != "" {
 		s.epoch, s.view, s.primary = route.Epoch, route.View, route.Primary
@@ -74,6 +75,7 @@ func (s *memberSelector) offerRoute(route *wire.Route) {
 	for _, entry := range route.Members {
 		s.updateAddress(entry)
 	}
+	return order > 0
 }
 
 // updateSickMembers ignores the notices of a sick sender, which may be seconds old.
@@ -177,15 +179,20 @@ func (m *member) isUsable(now time.Duration) bool {
 	return m.node.isResponsive(now) && now >= m.avoidedUntil
 }
 
-// selectMember returns the most preferred usable member other than excluded, or nil. It starts to connect to a better one.
-func (s *memberSelector) selectMember(now time.Duration, excluded *node) *node {
+// listMembers returns the members in the order of preference.
+func (s *memberSelector) listMembers(now time.Duration) []*member {
 	members := s.members
 	if slices.ContainsFunc(members, func(m *member) bool { return m.getDemotionEnd(now) > now }) {
 		members = slices.Clone(members)
 		slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(a.getDemotionEnd(now), b.getDemotionEnd(now)) })
 	}
+	return members
+}
+
+// selectMember returns the most preferred usable member other than excluded, or nil. It starts to connect to a better one.
+func (s *memberSelector) selectMember(now time.Duration, excluded *node) *node {
 	mayConnect := true
-	for _, m := range members {
+	for _, m := range s.listMembers(now) {
 		if m.node == nil || m.node == excluded {
 			continue
 		}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,16 @@ const (
 	unusedTimeout = time.Minute
 	// minLateDelay exceeds the usual pause of a healthy node, and its backlog after a failover, which pings would lengthen.
 	minLateDelay = 40 * time.Millisecond
+
+	// A connection counts as transferring for transferMemory after its progress.
+	transferMemory = time.Second
+	// segmentTime is that of one segment on the slowest link on which a transfer is not taken for silence.
+	segmentTime = 250 * time.Millisecond
+	// A result after backlogDelay shows a backlog, behind which the connection's other calls wait too.
+	backlogDelay = 250 * time.Millisecond
+	// A connection that has delivered only abandoned responses beyond both limits is replaced.
+	maxAbandonedBytes = 256 << 10
+	maxAbandonedTime  = time.Second
 )
 
 type responseHandler interface {
@@ -45,6 +56,11 @@ type node struct {
 	featureLevel uint32
 	// Why the last connection has ended. nil while it works, and before the first has ended.
 	failure *Failure
+	// renewalNode is nil, or a second connection to the address that carries only renewals. Its owner is this node.
+	// Any other node is its own owner.
+	renewalNode, owner *node
+	// The size of the response that a handler is given.
+	responseBytes int
 
 	connection       *connection
 	handlers         map[uint64]responseHandler
@@ -56,6 +72,14 @@ type node struct {
 	attemptIndex     int
 	pingTime         time.Duration
 	roundTripTime    time.Duration
+	abandonedBytes   int
+	abandonedSince   time.Duration
+}
+
+func newNode(pool *Pool, address string) *node {
+	n := &node{attemptIndex: rand.N(1 << 16), pool: pool, address: address, handlers: map[uint64]responseHandler{}}
+	n.owner = n
+	return n
 }
 
 // connect starts to connect, unless the node has a connection or is in its backoff.
@@ -77,6 +101,24 @@ func (n *node) connect(now time.Duration) {
 
 func (n *node) isConnecting() bool {
 	return n.connection != nil && !n.isReady
+}
+
+func (n *node) openRenewalConnection(now time.Duration) {
+	if n.owner != n {
+		return
+	}
+	if n.renewalNode == nil {
+		n.renewalNode = newNode(n.pool, n.address)
+		n.renewalNode.owner = n
+	}
+	n.renewalNode.connect(now)
+}
+
+func (n *node) getRenewalNode() *node {
+	if other := n.renewalNode; other != nil && other.isReady && !other.isStopping {
+		return other
+	}
+	return n
 }
 
 // addHandler returns a new request id. handler gets its responses until forgetRequest.
@@ -113,6 +155,35 @@ func (n *node) getLateDelay() time.Duration {
 
 func (n *node) getLastReceiveTime() time.Duration {
 	return time.Duration(n.connection.lastReceiveTime.Load())
+}
+
+func (n *node) getProgressTime() time.Duration {
+	if n.connection == nil {
+		return 0
+	}
+	return time.Duration(n.connection.progressTime.Load())
+}
+
+func (n *node) isTransferring(now time.Duration) bool {
+	return now-n.getProgressTime() < transferMemory
+}
+
+func (n *node) recordResult(sendTime, now time.Duration) {
+	if now-sendTime > backlogDelay {
+		n.connection.progressTime.Store(int64(now))
+	}
+}
+
+// getTransferTime returns the silence that a slow link explains.
+func (n *node) getTransferTime(inFlightBytes int, now time.Duration) time.Duration {
+	if n.isTransferring(now) {
+		return segmentTime
+	}
+	return segmentTime * time.Duration(min(inFlightBytes, segmentBytes)) / segmentBytes
+}
+
+func (n *node) isSilent(now time.Duration) bool {
+	return !n.isReady || now-n.getLastReceiveTime() > n.getLateDelay()
 }
 
 // getPingAge returns the time since a ping after which no byte has arrived, or 0. The node must be ready.
@@ -188,19 +259,38 @@ func (n *node) checkLiveness() {
 	}
 }
 
-func (n *node) dispatchResponses(responses []*wire.Response) {
+func (n *node) dispatchResponses(responses []receivedResponse) {
 	n.failureCount = 0
 	for _, response := range responses {
-		if handler := n.handlers[response.Id]; handler != nil {
-			handler.handleResponse(response)
-		} else if response.GetNodeStopping() != nil {
+		switch handler := n.handlers[response.Id]; {
+		case !n.isReady:
+			return
+		case handler != nil:
+			n.responseBytes, n.abandonedBytes = response.frameBytes, 0
+			handler.handleResponse(response.Response)
+		case response.Id != 0:
+			n.recordAbandonedResponse(response.frameBytes)
+		case response.GetUploadProgress() != nil:
+			n.connection.progressTime.Store(int64(getTime()))
+		case response.GetNodeStopping() != nil:
 			n.isStopping = true
 			n.livenessTimer.Reset(0)
-		} else if response.Id == 0 {
+		case n.owner == n:
 			for _, channel := range n.pool.channels {
-				channel.onNotice(n, response)
+				channel.onNotice(n, response.Response)
 			}
 		}
+	}
+}
+
+// recordAbandonedResponse may end the connection, because nothing else stops the responses to calls that have timed out.
+func (n *node) recordAbandonedResponse(responseBytes int) {
+	now := getTime()
+	if n.abandonedBytes == 0 {
+		n.abandonedSince = now
+	}
+	if n.abandonedBytes += responseBytes; n.abandonedBytes > maxAbandonedBytes && now-n.abandonedSince > maxAbandonedTime {
+		n.fail(newFailure(wire.FailureCode_UNAVAILABLE, "the connection carries only abandoned responses"))
 	}
 }
 
@@ -211,7 +301,7 @@ func (n *node) disconnect() {
 	if n.livenessTimer != nil {
 		n.livenessTimer.Stop()
 	}
-	n.connection, n.isReady, n.isStopping = nil, false, false
+	n.connection, n.isReady, n.isStopping, n.abandonedBytes = nil, false, false, 0
 	clear(n.handlers)
 }
 

@@ -143,6 +143,9 @@ func (p *Pool) Close() {
 		}
 		for _, n := range p.nodes {
 			n.disconnect()
+			if n.renewalNode != nil {
+				n.renewalNode.disconnect()
+			}
 		}
 	}
 	p.unlock()
@@ -162,7 +165,7 @@ func (p *Pool) unlock() {
 
 func (p *Pool) getNode(address string) *node {
 	if p.nodes[address] == nil {
-		p.nodes[address] = &node{attemptIndex: rand.N(1 << 16), pool: p, address: address, handlers: map[uint64]responseHandler{}}
+		p.nodes[address] = newNode(p, address)
 	}
 	return p.nodes[address]
 }

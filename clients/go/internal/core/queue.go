@@ -3,9 +3,6 @@ package core
 import "time"
 
 const (
-	minWindow = 16
-	maxWindow = 1024
-
 	// The time that a member which answers pings gets for a call follows recent long waits, within these limits.
 	minStallTimeout = 500 * time.Millisecond
 	maxStallTimeout = 30 * time.Second
@@ -19,11 +16,10 @@ type callQueue struct {
 	cursor *Call
 
 	inFlightCount int
+	// Of requests.
 	inFlightBytes int
-	window        int
 	byteWindow    byteWindow
-	pausedUntil   time.Duration
-	overloadCount int
+	overload      overloadControl
 
 	// Since when the current member has owed this queue a response. The wait continues across calls that are
 	// abandoned, so that short timeouts do not hide a stall, but it excludes the time without an attempt in flight.
@@ -34,7 +30,7 @@ type callQueue struct {
 }
 
 func newCallQueue() callQueue {
-	return callQueue{window: maxWindow, waitingSince: never}
+	return callQueue{overload: overloadControl{window: maxWindow}, waitingSince: never}
 }
 
 func (q *callQueue) addCall(call *Call) {
@@ -76,7 +72,8 @@ func (q *callQueue) appendCalls(calls []*Call) []*Call {
 
 // findSendable returns the first call without an attempt if it may be sent now, or nil.
 func (q *callQueue) findSendable(now time.Duration) *Call {
-	if now < q.pausedUntil || q.inFlightCount >= q.window || q.inFlightBytes >= q.byteWindow.getLimit(now) {
+	responseBytes := q.inFlightCount * q.byteWindow.estimateResponseBytes(now)
+	if !q.overload.allowsAttempt(now, q.inFlightCount) || q.inFlightBytes+responseBytes >= q.byteWindow.getLimit(now) {
 		return nil
 	}
 	for q.cursor != nil && q.cursor.node != nil {
@@ -108,8 +105,9 @@ func (q *callQueue) getWait(now time.Duration) time.Duration {
 }
 
 // isStalled reports whether the current member has answered no call of this queue for too long.
-func (q *callQueue) isStalled(now time.Duration) bool {
-	return q.getWait(now) > q.getStallTimeout(now)
+// The time before progressTime, in which the calls were behind a transfer, is excluded.
+func (q *callQueue) isStalled(now, progressTime time.Duration) bool {
+	return min(q.getWait(now), now-progressTime) > q.getStallTimeout(now)
 }
 
 // restartWait ends the wait at a response or a move. After a long wait, the next may be longer.
@@ -133,18 +131,12 @@ func (q *callQueue) getStallTimeout(now time.Duration) time.Duration {
 	return minStallTimeout
 }
 
-func (q *callQueue) recordResult(call *Call, now time.Duration) {
-	q.byteWindow.recordResult(now, len(call.body))
-	q.overloadCount = 0
-	q.window = min(maxWindow, q.window+1)
+func (q *callQueue) recordResult(call *Call, responseBytes int, now time.Duration) {
+	q.byteWindow.recordResult(now, len(call.body), responseBytes)
+	q.overload.recordResult(now)
 }
 
-func (q *callQueue) recordOverload(now, minDelay time.Duration) {
-	// The refusals of one window count once.
-	if now >= q.pausedUntil {
-		q.pausedUntil = now + computeBackoff(q.overloadCount, 10*time.Millisecond, 500*time.Millisecond)
-		q.overloadCount++
-		q.window = max(minWindow, q.window/2)
-	}
-	q.pausedUntil = max(q.pausedUntil, now+minDelay)
+// recordOverload follows the end of the refused attempt of call.
+func (q *callQueue) recordOverload(call *Call, now, delay time.Duration) {
+	q.overload.recordRefusal(now, call.sendTime, delay, q.inFlightCount+1)
 }

@@ -66,7 +66,7 @@ func TestStallCountsAcrossAbandonedCallsButNotBetweenThem(t *testing.T) {
 	queue.recordAttemptEnd(call, now+300*time.Millisecond)
 	now += time.Minute
 	queue.recordAttemptStart(call, now)
-	if queue.isStalled(now+100*time.Millisecond) || !queue.isStalled(now+300*time.Millisecond) {
+	if queue.isStalled(now+100*time.Millisecond, 0) || !queue.isStalled(now+300*time.Millisecond, 0) {
 		t.Errorf("wait=%v at the second attempt, expected 300ms", queue.getWait(now))
 	}
 }

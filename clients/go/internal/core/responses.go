@@ -33,6 +33,7 @@ func (c *Channel) onResponse(call *Call, response *wire.Response) {
 		c.failoverCount = 0
 		call.queue.recordAttemptEnd(call, now)
 		call.queue.restartWait(now)
+		member.recordResult(call.sendTime, now)
 		c.scheduleSend()
 	}
 	if failure != nil || call.streamHandler == nil {
@@ -45,8 +46,8 @@ func (c *Channel) onResponse(call *Call, response *wire.Response) {
 	}
 	if isFirst {
 		call.queue.removeCall(call)
-		call.queue.recordResult(call, now)
-		c.recordService()
+		call.queue.recordResult(call, member.responseBytes, now)
+		c.recordService(now)
 		if !call.isDone {
 			call.Group = c.group
 		}
@@ -66,9 +67,20 @@ func (c *Channel) onResponse(call *Call, response *wire.Response) {
 	call.complete(nil, nil)
 }
 
-func (c *Channel) recordService() {
-	c.unservedSince, c.lastRefusal, c.selector.refusalCount = never, "", 0
+func (c *Channel) recordService(now time.Duration) {
+	c.unservedSince, c.lastServiceTime, c.lastRefusal, c.selector.refusalCount = never, now, "", 0
 	c.stopResolver()
+}
+
+// recordRefusal applies what a failed attempt tells about the group and its members.
+func (c *Channel) recordRefusal(sender *node, refusal *wire.Failure) {
+	c.lastRefusal = refusal.Message
+	if refusal.Code == wire.FailureCode_NAMESPACE_NOT_FOUND {
+		c.retireGroup()
+	} else if isMemberRefusal(refusal.Code) {
+		c.selector.recordRefusal(sender.owner, refusal.Code, getTime(), time.Duration(refusal.RetryDelayMillis)*time.Millisecond)
+		c.offerRoute(refusal.Route)
+	}
 }
 
 func (c *Channel) handleFailure(call *Call, member *node, refusal *wire.Failure) {
@@ -77,27 +89,23 @@ func (c *Channel) handleFailure(call *Call, member *node, refusal *wire.Failure)
 	c.lastRefusal = refusal.Message
 	switch {
 	case isFinal(code):
-		c.recordService()
+		c.recordService(now)
 		call.isUnresolved = false
 		c.failCalls([]*Call{call}, failure)
-	case isMemberRefusal(code):
+	case isMemberRefusal(code) || code == wire.FailureCode_NAMESPACE_NOT_FOUND:
 		call.isUnresolved = call.isUnresolved || (code == wire.FailureCode_OUTCOME_UNKNOWN && call.isWrite())
 		c.retryCall(call)
-		c.selector.recordRefusal(member, code, now, delay)
-		c.offerRoute(refusal.Route)
+		c.recordRefusal(member, refusal)
 	case code == wire.FailureCode_OVERLOADED || code == wire.FailureCode_OUT_OF_ORDER:
 		// No predecessor explains OUT_OF_ORDER for the first write, whose retries would otherwise have no delay.
 		if code == wire.FailureCode_OVERLOADED || (call == call.queue.first && !c.writes.isDraining) {
-			call.queue.recordOverload(now, delay)
+			call.queue.recordOverload(call, now, delay)
 		}
 		c.unservedSince = never
 		c.retryCall(call)
-	case code == wire.FailureCode_NAMESPACE_NOT_FOUND:
-		c.retryCall(call)
-		c.retireGroup()
 	case code == wire.FailureCode_CLIENT_EVICTED && call.isWrite():
 		// The pause keeps a full client table from causing a loop of registrations.
-		call.queue.recordOverload(now, delay)
+		call.queue.recordOverload(call, now, delay)
 		c.startRegistration(c.writes.createUnregistration())
 		c.discardClientID(failure)
 	default:

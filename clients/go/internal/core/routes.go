@@ -15,6 +15,9 @@ func (c *Channel) onNodeChanged(changed *node) {
 	if c.resolver != nil {
 		c.resolver.onNodeChanged(changed)
 	}
+	for renewer := range c.renewers {
+		renewer.onNodeChanged(changed)
+	}
 	c.scheduleSend()
 }
 
@@ -64,7 +67,7 @@ func (c *Channel) spreadStreams(now time.Duration) {
 	}
 }
 
-// onViewReported moves the streams away from a replaced primary, unless that is sender. It may be paused or cut off.
+// onViewReported leaves a replaced primary, unless that is sender. It may be paused or cut off.
 func (c *Channel) onViewReported(sender *node, route *wire.Route) {
 	selector := c.selector
 	if selector == nil {
@@ -75,7 +78,8 @@ func (c *Channel) onViewReported(sender *node, route *wire.Route) {
 	c.offerRoute(route)
 	if former != nil && former != sender && former != selector.findPrimary() {
 		selector.findMember(former).demotedUntil = getTime() + stallDemotion
-		c.retryCalls(func(call *Call) bool { return call.node == former && call.streamHandler != nil })
+		isSilent := former.isSilent(getTime())
+		c.retryCalls(func(call *Call) bool { return call.node == former && (call.streamHandler != nil || isSilent) })
 	}
 }
 
@@ -107,7 +111,11 @@ func (c *Channel) offerRoute(route *wire.Route) {
 		c.group, c.selector = &Group{ID: route.GroupId}, &memberSelector{pool: c.pool}
 		c.group.Context, c.group.cancel = context.WithCancelCause(context.Background())
 	}
-	c.selector.offerRoute(route)
+	if c.selector.offerRoute(route) {
+		for renewer := range c.renewers {
+			renewer.onNewView()
+		}
+	}
 	c.scheduleSend()
 }
 
@@ -115,6 +123,9 @@ func (c *Channel) offerRoute(route *wire.Route) {
 func (c *Channel) retireGroup() {
 	failure := c.createGroupEndFailure()
 	c.group.cancel(failure)
+	for renewer := range c.renewers {
+		renewer.close()
+	}
 	c.stopResolver()
 	c.discardClientID(failure)
 	c.failCalls(slices.DeleteFunc(c.listCalls(), func(call *Call) bool { return call.Group == nil }), failure)
@@ -124,6 +135,15 @@ func (c *Channel) retireGroup() {
 
 func (c *Channel) createGroupEndFailure() *Failure {
 	return newFailure(wire.FailureCode_NAMESPACE_NOT_FOUND, "namespace %q was deleted or replaced", c.Namespace)
+}
+
+// resolveIfUnserved asks for the route if the members refuse or are silent, but not if they are slow.
+func (c *Channel) resolveIfUnserved(waitStartTime, now time.Duration) {
+	isResponsive := func(m *member) bool { return m.node != nil && m.node.isResponsive(now) }
+	if c.selector == nil || (now-max(waitStartTime, c.lastServiceTime) > resolveDelay &&
+		(c.selector.refusalCount > 0 || !slices.ContainsFunc(c.selector.members, isResponsive))) {
+		c.pollResolver(now)
+	}
 }
 
 func (c *Channel) pollResolver(now time.Duration) {

@@ -5,7 +5,6 @@ import { FailureCode } from "../wire/failure_pb.js";
 import { CommandSchema } from "../wire/namespace_pb.js";
 import { RequestSchema, type Response } from "../wire/wire_pb.js";
 import type { Channel } from "./channel.js";
-import type { Duplicate } from "./duplicate.js";
 import type { Node, RequestBody, ResponseHandler } from "./node.js";
 import type { CallQueue } from "./queue.js";
 import type { Group } from "./router.js";
@@ -83,14 +82,13 @@ export class Call implements ResponseHandler {
   /** The node of the awaited attempt. */
   node: Node | undefined;
   attemptId = 0;
+  sendTime = 0;
   /** 0 before the first attempt of a write. */
   requestNumber = 0;
   /** An earlier attempt of this write may have executed. */
   isUnresolved = false;
   /** A node below this level would ignore a field that the write depends on. */
   minFeatureLevel = 0;
-  /** Only a renewal has one. */
-  duplicate: Duplicate | undefined;
   stream: StreamHandler | undefined;
   isSuspended = false;
   readonly #channel: Channel;
@@ -123,20 +121,17 @@ export class Call implements ResponseHandler {
     );
   }
 
+  /** Encodes only the fields that differ between attempts, and appends the body to them. */
   sendAttempt(node: Node, group: Group, now: number): void {
     if (this.stream) this.body = encodeRequest(this.stream.createRequest());
     this.queue.recordAttemptStart(this, now);
     this.node = node;
     this.attemptId = node.addHandler(this);
-    this.writeRequest(node, this.attemptId, group, now);
-  }
-
-  /** Encodes only the fields that differ between attempts, and appends the body to them. */
-  writeRequest(node: Node, attemptId: number, group: Group, now: number): void {
+    this.sendTime = now;
     if (!node.connection) throw new Error(`node ${node.address} was selected without a connection`);
     const writer = node.connection.getWriter();
     const offset = writer.beginFrame(this.body.length, HEADER_FIELD_COUNT);
-    writer.writeField(ID_FIELD, WireType.Varint, attemptId);
+    writer.writeField(ID_FIELD, WireType.Varint, this.attemptId);
     writer.writeBytes(group.idField);
     if (this.deadline !== Infinity) {
       writer.writeField(TIMEOUT_FIELD, WireType.Varint, Math.max(1, Math.floor(this.deadline - now)));
@@ -149,7 +144,6 @@ export class Call implements ResponseHandler {
   #takeListener(): CallListener | undefined {
     const listener = this.listener;
     this.removeAbortCallback?.();
-    this.duplicate?.endAttempt();
     this.listener = this.removeAbortCallback = undefined;
     return listener;
   }

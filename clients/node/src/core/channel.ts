@@ -14,16 +14,17 @@ import {
   type StreamHandler,
 } from "./call.js";
 import { isFinal, isMemberRefusal } from "./codes.js";
-import { Duplicate } from "./duplicate.js";
 import { type Node, type RequestBody, TICK_INTERVAL_MS } from "./node.js";
 import type { Pool } from "./pool.js";
 import { CallQueue } from "./queue.js";
+import type { Renewer } from "./renewals.js";
 import { type Group, Router } from "./router.js";
 import { REGISTRATION, WriteQueue } from "./writes.js";
 
 const MAX_FAILOVER_COUNT = 6;
 /** How long the calls may lack a working member before any node is asked for the route. */
 const RESOLVE_DELAY_MS = 500;
+const FIRST_READ_RESPONSE_BYTES = 64 << 10;
 const KEY_HASHING_LEVEL = 4;
 
 export function createClosedError(): ViewstampError {
@@ -36,14 +37,14 @@ export function createClosedError(): ViewstampError {
  */
 export class Channel {
   readonly router: Router;
+  readonly renewers = new Set<Renewer>();
   member: Node | undefined;
   readonly #pool: Pool;
-  readonly #renewals = new CallQueue();
   /** Streams of grants, and the registration. */
   readonly #urgentCalls = new CallQueue();
-  readonly #reads = new CallQueue();
+  readonly #reads = new CallQueue(FIRST_READ_RESPONSE_BYTES);
   readonly #writes = new WriteQueue();
-  readonly #queues = [this.#renewals, this.#urgentCalls, this.#reads, this.#writes];
+  readonly #queues = [this.#urgentCalls, this.#reads, this.#writes];
   readonly #establishedStreams = new Set<Call>();
   #isRegistering = false;
   #lastRefusal = "";
@@ -51,6 +52,7 @@ export class Channel {
   #failoverCount = 0;
   /** Since when the calls have had no result. */
   #unservedSince = Infinity;
+  #lastServiceTime = -Infinity;
   #nextDeadline = Infinity;
   #timer: NodeJS.Timeout | undefined;
   #isScheduled = false;
@@ -68,10 +70,9 @@ export class Channel {
     return call;
   }
 
-  /** Returns the call of a request that may be repeated: a read or a renewal. */
+  /** Returns the call of a request that may be repeated. */
   createRead(body: RequestBody): Call {
-    const queue =
-      body.case === "renewSessions" ? this.#renewals : body.case === "watchGrants" ? this.#urgentCalls : this.#reads;
+    const queue = body.case === "watchGrants" ? this.#urgentCalls : this.#reads;
     return new Call(this, queue, encodeRequest(body));
   }
 
@@ -87,9 +88,6 @@ export class Channel {
       call.listener = { resolve, reject };
       call.group = group;
       if (timeoutMs !== undefined) call.deadline = getTime() + timeoutMs;
-      if (call.queue === this.#renewals) {
-        call.duplicate = new Duplicate(call, getTime(), (response) => this.#onDuplicateResult(call, response));
-      }
       if (signal) {
         const abortCall = (): void =>
           this.#failCalls([call], this.#createWaitError(`aborted (${getMessage(signal.reason)})`, signal.reason));
@@ -131,6 +129,7 @@ export class Channel {
       this.member?.sendRequest(this.#writes.createUnregistration(), () => {}, this.router.group?.id);
     }
     this.failAllCalls(createClosedError());
+    for (const renewer of this.renewers) renewer.close();
     clearTimeout(this.#timer);
   }
 
@@ -151,7 +150,41 @@ export class Channel {
   onNodeChanged(node: Node): void {
     if (!node.isReady) this.#retryCalls((call) => call.node === node);
     this.router.onNodeChanged(node);
+    for (const renewer of this.renewers) renewer.onNodeChanged(node);
     this.scheduleSend();
+  }
+
+  /** Follows the group's changes, also while the client has only renewals. */
+  updateMember(group: Group, now: number): void {
+    this.#selectMember(group, now);
+  }
+
+  /** Asks for the route if the members refuse or are silent, but not if they are slow. */
+  resolveIfUnserved(waitStartTime: number, now: number): void {
+    const members = this.router.group?.members;
+    if (members && now - Math.max(waitStartTime, this.#lastServiceTime) <= RESOLVE_DELAY_MS) return;
+    if (!members || members.refusalCount > 0 || !members.listNodes().some((node) => node.isResponsive(now))) {
+      this.router.pollResolver(now);
+    }
+  }
+
+  recordService(now: number): void {
+    this.#unservedSince = Infinity;
+    this.#lastServiceTime = now;
+    this.#lastRefusal = "";
+    if (this.router.group) this.router.group.members.refusalCount = 0;
+    this.router.stopResolver();
+  }
+
+  /** Applies what a failed attempt tells about the group and its members. */
+  recordRefusal(node: Node, { code, message, route, retryDelayMillis }: Failure): void {
+    this.#lastRefusal = message;
+    if (code === FailureCode.NAMESPACE_NOT_FOUND) {
+      this.router.retireGroup();
+    } else if (isMemberRefusal(code)) {
+      this.router.group?.members.recordRefusal(node.owner, code, getTime(), retryDelayMillis);
+      if (route) this.router.offerRoute(route);
+    }
   }
 
   /** Moves the channel and its streams away from a stopping, sick or silent node, once another member is usable. */
@@ -160,7 +193,7 @@ export class Channel {
     if (!group?.members.listNodes().includes(node)) return;
     const best = this.#selectMember(group, now);
     if (best && best !== node && best === this.member && !best.isStopping && !group.members.isSick(best))
-      this.reopenStreams(node);
+      this.retryCallsAt(node, false);
     this.scheduleSend();
   }
 
@@ -184,12 +217,14 @@ export class Channel {
     this.#retryCalls((call) => call.node !== target && call.stream !== undefined);
   }
 
-  reopenStreams(node: Node): void {
-    this.#retryCalls((call) => call.node === node && call.stream !== undefined);
+  /** Always includes the streams. */
+  retryCallsAt(node: Node, includesAllCalls: boolean): void {
+    this.#retryCalls((call) => call.node === node && (includesAllCalls || call.stream !== undefined));
   }
 
   /** Fails the calls that belong to the group. The others wait for its successor. */
   onGroupEnded(error: ViewstampError): void {
+    for (const renewer of this.renewers) renewer.close();
     this.#discardClientId(error);
     const boundCalls = this.#listCalls().filter((call) => call.group);
     this.#failCalls(boundCalls, error);
@@ -205,6 +240,7 @@ export class Channel {
       this.#failoverCount = 0;
       call.queue.recordAttemptEnd(call, now);
       call.queue.restartWait(now);
+      node.recordResult(call.sendTime, now);
       this.scheduleSend();
     }
     if (failure || !call.stream) {
@@ -217,23 +253,17 @@ export class Channel {
     }
     if (isFirst) {
       call.queue.removeCall(call);
-      call.queue.recordResult(call, now);
+      call.queue.recordResult(call, node.responseBytes, now);
       call.group = this.router.group;
       call.deadline = Infinity;
       if (call.stream) this.#establishedStreams.add(call);
-      this.#recordService();
+      this.recordService(now);
     }
     call.complete(response);
     if (call.stream && !call.stream.handleResponse(response, isFirst)) {
       this.#removeCall(call);
       call.isSuspended = true;
     }
-  }
-
-  #onDuplicateResult(call: Call, response: Response): void {
-    this.#removeCall(call);
-    this.#recordService();
-    call.complete(response);
   }
 
   #enqueueCall(call: Call): void {
@@ -254,14 +284,14 @@ export class Channel {
   #sendCalls(): void {
     if (!this.#queues.some((queue) => queue.first)) {
       this.#unservedSince = this.#nextDeadline = Infinity;
-      this.router.stopResolver();
+      if (this.renewers.size === 0) this.router.stopResolver();
       return;
     }
     const now = getTime();
     const group = this.router.group;
     this.#unservedSince = Math.min(this.#unservedSince, now);
     this.#timer ??= setTimeoutAfterIo(() => this.#runTimer(), TICK_INTERVAL_MS);
-    if (!group || now - this.#unservedSince > RESOLVE_DELAY_MS) this.router.pollResolver(now);
+    this.resolveIfUnserved(this.#unservedSince, now);
     const best = group && this.#selectMember(group, now);
     const member = this.member;
     if (!best || !member) return;
@@ -269,7 +299,7 @@ export class Channel {
     const isProbed = group.members.isProbed(member, now);
     for (const queue of this.#queues) {
       if (queue === this.#writes && member !== best) break;
-      while (!isProbed || queue.inFlightCount === 0 || queue === this.#renewals) {
+      while (!isProbed || queue.inFlightCount === 0) {
         const call = queue.takeSendable(now);
         if (!call) break;
         if (member.featureLevel >= call.minFeatureLevel) {
@@ -288,7 +318,7 @@ export class Channel {
    */
   #selectMember({ members }: Group, now: number): Node | undefined {
     const current = this.member;
-    const isStalled = this.#queues.some((queue) => queue.isStalled(now));
+    const isStalled = current && this.#queues.some((queue) => queue.isStalled(now, current.getProgressTime()));
     if (current && isStalled) members.recordStall(current, now);
     const best = members.selectMember(now);
     if (!best || best === current) return best;
@@ -308,10 +338,9 @@ export class Channel {
     const now = getTime();
     this.#timer = undefined;
     if (now >= this.#nextDeadline) this.#expireCalls(now);
-    const group = this.router.group;
-    if (this.member && group) {
-      for (let call = this.#renewals.first; call; call = call.next) call.duplicate?.sendIfDue(group, now);
-      const lateDelayMs = this.member.getLateDelay() * 2 ** Math.max(0, this.#failoverCount - 2);
+    if (this.member) {
+      const transferMs = this.member.getTransferDelay(this.#reads.inFlightBytes + this.#writes.inFlightBytes, now);
+      const lateDelayMs = this.member.getLateDelay() * 2 ** Math.max(0, this.#failoverCount - 2) + transferMs;
       if (this.#queues.some((queue) => queue.getWait(now) > lateDelayMs)) this.member.pingIfSilent(now, lateDelayMs);
     }
     this.scheduleSend();
@@ -331,38 +360,28 @@ export class Channel {
     return createError(FailureCode.UNAVAILABLE, message, cause);
   }
 
-  #recordService(): void {
-    this.#unservedSince = Infinity;
-    this.#lastRefusal = "";
-    if (this.router.group) this.router.group.members.refusalCount = 0;
-    this.router.stopResolver();
-  }
-
-  #handleFailure(call: Call, node: Node, { code, message, route, retryDelayMillis }: Failure): void {
+  #handleFailure(call: Call, node: Node, failure: Failure): void {
+    const { code, message, retryDelayMillis } = failure;
     const now = getTime();
     this.#lastRefusal = message;
     if (isFinal(code)) {
-      this.#recordService();
+      this.recordService(now);
       call.isUnresolved = false;
       this.#failCalls([call], createError(code, message));
-    } else if (isMemberRefusal(code)) {
+    } else if (isMemberRefusal(code) || code === FailureCode.NAMESPACE_NOT_FOUND) {
       call.isUnresolved ||= code === FailureCode.OUTCOME_UNKNOWN && call.isWrite;
       this.#retryCall(call);
-      this.router.group?.members.recordRefusal(node, code, now, retryDelayMillis);
-      if (route) this.router.offerRoute(route);
+      this.recordRefusal(node, failure);
     } else if (code === FailureCode.OVERLOADED || code === FailureCode.OUT_OF_ORDER) {
       // No predecessor explains OUT_OF_ORDER for the first write, whose retries would otherwise have no delay.
       if (code === FailureCode.OVERLOADED || (call === call.queue.first && !this.#writes.isDraining)) {
-        call.queue.recordOverload(now, retryDelayMillis);
+        call.queue.recordOverload(call, now, retryDelayMillis);
       }
       this.#unservedSince = Infinity;
       this.#retryCall(call);
-    } else if (code === FailureCode.NAMESPACE_NOT_FOUND) {
-      this.#retryCall(call);
-      this.router.retireGroup();
     } else if (code === FailureCode.CLIENT_EVICTED && call.isWrite) {
       // The pause keeps a full client table from causing a loop of registrations.
-      call.queue.recordOverload(now, retryDelayMillis);
+      call.queue.recordOverload(call, now, retryDelayMillis);
       this.#register(this.#writes.createUnregistration());
       this.#discardClientId(createError(code, message));
     } else {

@@ -25,6 +25,8 @@ const CLOSE_TIMEOUT_MS = 100;
 const TRUST_CHECK_INTERVAL_MS = 500;
 const MAX_HELLO_REPLY_BYTES = 64 << 10;
 const MAX_RESPONSE_BYTES = 1 << 30;
+/** The size of a TLS record, and so the least progress that either end can observe. */
+export const SEGMENT_BYTES = 16 << 10;
 
 export interface ConnectionTarget {
   host: string;
@@ -37,7 +39,7 @@ export interface ConnectionTarget {
 export interface ConnectionListener {
   onAccepted(): void;
   onHelloReply(reply: HelloReply): void;
-  onResponse(response: Response): void;
+  onResponse(response: Response, frameBytes: number): void;
   onFailure(code: FailureCode, message: string): void;
 }
 
@@ -53,6 +55,8 @@ export function parseAddress(address: string): { host: string; port: number } | 
 export class Connection {
   /** The time of the last read, so that a large response does not count as silence. */
   lastReceiveTime = 0;
+  /** When the connection has last been seen to carry a backlog or a large frame. */
+  progressTime = -Infinity;
   readonly #listener: ConnectionListener;
   readonly #socket: Socket;
   readonly #reader = new FrameReader();
@@ -94,7 +98,7 @@ export class Connection {
 
   /** The frames that the caller adds are sent with all others of this tick. */
   getWriter(): FrameWriter {
-    if (this.#writer.isEmpty) process.nextTick(() => this.#flush());
+    if (this.#writer.isEmpty) process.nextTick(() => this.flush());
     return this.#writer;
   }
 
@@ -105,8 +109,12 @@ export class Connection {
     writer.endFrame(offset);
   }
 
+  flush(): void {
+    if (!this.#writer.isEmpty && this.#socket.writable) this.#socket.write(this.#writer.takeFrames());
+  }
+
   close(): void {
-    this.#flush();
+    this.flush();
     this.#isClosed = true;
     clearInterval(this.#trustTimer);
     clearTimeout(this.#handshakeTimer);
@@ -143,30 +151,27 @@ export class Connection {
     }, timeoutMs);
   }
 
-  #flush(): void {
-    if (!this.#writer.isEmpty && this.#socket.writable) this.#socket.write(this.#writer.takeFrames());
-  }
-
   #readFrames(chunk: Buffer): void {
     this.lastReceiveTime = getTime();
     let reply: HelloReply | undefined;
-    let responses: Response[];
+    let responses: [Response, number][];
     try {
       const frames = this.#reader.addChunk(chunk, this.#hasHelloReply ? MAX_RESPONSE_BYTES : MAX_HELLO_REPLY_BYTES);
       const replyFrame = this.#hasHelloReply ? undefined : frames.shift();
       reply = replyFrame && fromBinary(HelloReplySchema, replyFrame);
-      responses = frames.map((frame) => fromBinary(ResponseSchema, frame));
+      responses = frames.map((frame) => [fromBinary(ResponseSchema, frame), frame.length]);
     } catch (error) {
       this.#handleError(error as Error);
       return;
     }
+    if (this.#reader.getIncompleteBytes() > SEGMENT_BYTES) this.progressTime = this.lastReceiveTime;
     if (reply && !this.#isClosed) {
       this.#hasHelloReply = true;
       clearTimeout(this.#handshakeTimer);
       this.#listener.onHelloReply(reply);
     }
-    for (const response of responses) {
-      if (!this.#isClosed) this.#listener.onResponse(response);
+    for (const [response, frameBytes] of responses) {
+      if (!this.#isClosed) this.#listener.onResponse(response, frameBytes);
     }
   }
 

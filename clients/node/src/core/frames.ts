@@ -73,6 +73,11 @@ export class FrameReader {
   #bufferedBytes = 0;
   #requiredBytes = HEADER_BYTES;
 
+  /** Returns the size of the frame whose rest has not arrived, or that of a header. */
+  getIncompleteBytes(): number {
+    return this.#requiredBytes;
+  }
+
   /** Returns the frames that `chunk` completes. Throws at a header above `maxFrameBytes`. */
   addChunk(chunk: Buffer, maxFrameBytes: number): Uint8Array[] {
     this.#chunks.push(chunk);

@@ -58,9 +58,10 @@ export class MemberSelector {
     this.#pool = pool;
   }
 
-  offerRoute(route: Route): void {
+  /** Returns whether `route` has a new view. */
+  offerRoute(route: Route): boolean {
     const order = route.epoch - this.#epoch || route.view - this.#view;
-    if (order < 0n) return;
+    if (order < 0n) return false;
     if (order > 0n || route.primary) {
       this.#epoch = route.epoch;
       this.#view = route.view;
@@ -81,6 +82,7 @@ export class MemberSelector {
         if (member.name === this.#primary) member.demotedUntil = 0;
       }
     }
+    return order > 0n;
   }
 
   updateAddress({ node, address }: RouteMember): void {
@@ -104,6 +106,16 @@ export class MemberSelector {
 
   isUsable(node: Node, now: number): boolean {
     return this.#findMember(node)?.isUsable(now) ?? node.isResponsive(now);
+  }
+
+  /** Whether the connection is silent, or its member has just refused a call or should be left. */
+  isSuspected(node: Node, now: number): boolean {
+    const member = this.#findMember(node.owner);
+    return !node.isResponsive(now) || !member || now < member.avoidedUntil || member.shouldBeLeft();
+  }
+
+  listPreferredNodes(now: number): Node[] {
+    return this.#listPreferredMembers(now).flatMap(({ node }) => node ?? []);
   }
 
   recordStall(node: Node, now: number): void {
@@ -152,11 +164,8 @@ export class MemberSelector {
 
   /** Returns the most preferred usable member other than `excluded`, and starts to connect to a better one. */
   selectMember(now: number, excluded?: Node): Node | undefined {
-    const members = this.#members.some((member) => member.getDemotionEnd(now) > now)
-      ? this.#members.toSorted((left, right) => left.getDemotionEnd(now) - right.getDemotionEnd(now))
-      : this.#members;
     let mayConnect = true;
-    for (const member of members) {
+    for (const member of this.#listPreferredMembers(now)) {
       const node = member.node;
       if (!node || node === excluded) continue;
       if (member.isUsable(now)) return node;
@@ -166,6 +175,12 @@ export class MemberSelector {
       }
     }
     return undefined;
+  }
+
+  #listPreferredMembers(now: number): Member[] {
+    return this.#members.some((member) => member.getDemotionEnd(now) > now)
+      ? this.#members.toSorted((left, right) => left.getDemotionEnd(now) - right.getDemotionEnd(now))
+      : this.#members;
   }
 
   #findMember(node: Node): Member | undefined {

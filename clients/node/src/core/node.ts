@@ -3,7 +3,7 @@ import { getTime } from "../clock.js";
 import { computeBackoff, setTimeoutAfterIo } from "../waiting.js";
 import { FailureCode } from "../wire/failure_pb.js";
 import { type HelloReply, HelloSchema, RequestSchema, type Response } from "../wire/wire_pb.js";
-import { Connection, type ConnectionListener, parseAddress } from "./connection.js";
+import { Connection, type ConnectionListener, parseAddress, SEGMENT_BYTES } from "./connection.js";
 import { HostResolver } from "./hosts.js";
 import type { Pool } from "./pool.js";
 
@@ -19,6 +19,15 @@ const RESTART_DELAY_MS = 1000;
 const UNUSED_TIMEOUT_MS = 60_000;
 /** Exceeds the usual pause of a healthy node, and its backlog after a failover, which pings would lengthen. */
 const MIN_LATE_DELAY_MS = 40;
+/** A connection counts as transferring for this time after its progress. */
+const TRANSFER_MEMORY_MS = 1000;
+/** The time of one segment on the slowest link on which a transfer is not taken for silence. */
+const SEGMENT_MS = 250;
+/** A result after this time shows a backlog, behind which the connection's other calls wait too. */
+const BACKLOG_DELAY_MS = 250;
+// A connection that has delivered only abandoned responses beyond both limits is replaced.
+const MAX_ABANDONED_BYTES = 256 << 10;
+const MAX_ABANDONED_MS = 1000;
 
 export type RequestBody = NonNullable<MessageInitShape<typeof RequestSchema>["body"]>;
 
@@ -45,6 +54,11 @@ export class Node implements ConnectionListener {
   featureLevel = 0;
   /** Why the last connection has ended. Undefined while it works, and before the first has ended. */
   problem: Problem | undefined;
+  /** A second connection to the address, which carries only renewals. Its `owner` is this node. */
+  renewalNode: Node | undefined;
+  readonly owner: Node;
+  /** The size of the response that a handler is given. */
+  responseBytes = 0;
   readonly #pool: Pool;
   readonly #resolver = new HostResolver();
   readonly #handlers = new Map<number, ResponseHandler>();
@@ -54,8 +68,11 @@ export class Node implements ConnectionListener {
   #failureCount = 0;
   #pingTime = 0;
   #roundTripMs = 0;
+  #abandonedBytes = 0;
+  #abandonedSince = 0;
 
-  constructor(pool: Pool, address: string) {
+  constructor(pool: Pool, address: string, owner?: Node) {
+    this.owner = owner ?? this;
     this.#pool = pool;
     this.address = address;
   }
@@ -79,6 +96,16 @@ export class Node implements ConnectionListener {
     this.connectStartTime = now;
   }
 
+  openRenewalConnection(now: number): void {
+    if (this.owner !== this) return;
+    this.renewalNode ??= new Node(this.#pool, this.address, this);
+    this.renewalNode.connect(now);
+  }
+
+  getRenewalNode(): Node {
+    return this.renewalNode?.isReady && !this.renewalNode.isStopping ? this.renewalNode : this;
+  }
+
   /** Returns a new request id, whose responses `handler` gets until `forgetRequest`. */
   addHandler(handler: ResponseHandler): number {
     this.#handlers.set(++this.#lastRequestId, handler);
@@ -90,25 +117,48 @@ export class Node implements ConnectionListener {
   }
 
   /** Sends a request that has one response. */
-  sendRequest(body: RequestBody, onResponse: (response: Response) => void, groupId = 0n): number {
+  sendRequest(body: RequestBody, onResponse: (response: Response) => void, groupId = 0n, timeoutMillis = 0): number {
     const id = this.addHandler({
       handleResponse: (response) => {
         this.forgetRequest(id);
         onResponse(response);
       },
     });
-    this.sendMessage(id, groupId, body);
+    this.sendMessage(id, groupId, body, timeoutMillis);
     return id;
   }
 
-  sendMessage(id: number, groupId: bigint, body: RequestBody): void {
+  sendMessage(id: number, groupId: bigint, body: RequestBody, timeoutMillis = 0): void {
     if (!this.isReady) return;
-    this.connection?.sendFrame(toBinary(RequestSchema, create(RequestSchema, { id: BigInt(id), groupId, body })));
+    this.connection?.sendFrame(
+      toBinary(RequestSchema, create(RequestSchema, { id: BigInt(id), groupId, body, timeoutMillis })),
+    );
   }
 
   /** Returns the time after which a response counts as late. */
   getLateDelay(): number {
     return Math.max(MIN_LATE_DELAY_MS, 3 * this.#roundTripMs);
+  }
+
+  getProgressTime(): number {
+    return this.connection?.progressTime ?? -Infinity;
+  }
+
+  isTransferring(now: number): boolean {
+    return now - this.getProgressTime() < TRANSFER_MEMORY_MS;
+  }
+
+  recordResult(sendTime: number, now: number): void {
+    if (this.connection && now - sendTime > BACKLOG_DELAY_MS) this.connection.progressTime = now;
+  }
+
+  /** Returns the silence that a slow link explains. */
+  getTransferDelay(inFlightBytes: number, now: number): number {
+    return SEGMENT_MS * (this.isTransferring(now) ? 1 : Math.min(1, inFlightBytes / SEGMENT_BYTES));
+  }
+
+  isSilent(now: number): boolean {
+    return now - this.#getLastReceiveTime() > this.getLateDelay();
   }
 
   isResponsive(now: number): boolean {
@@ -135,6 +185,7 @@ export class Node implements ConnectionListener {
     this.connection = undefined;
     this.isReady = this.isStopping = false;
     this.#handlers.clear();
+    this.#abandonedBytes = 0;
   }
 
   onAccepted(): void {
@@ -164,14 +215,21 @@ export class Node implements ConnectionListener {
     }
   }
 
-  onResponse(response: Response): void {
+  onResponse(response: Response, frameBytes: number): void {
+    const handler = this.#handlers.get(Number(response.id));
     this.#failureCount = 0;
-    if (response.id !== 0n) {
-      this.#handlers.get(Number(response.id))?.handleResponse(response);
+    if (handler) {
+      this.responseBytes = frameBytes;
+      this.#abandonedBytes = 0;
+      handler.handleResponse(response);
+    } else if (response.id !== 0n) {
+      this.#recordAbandonedResponse(frameBytes);
+    } else if (response.body.case === "uploadProgress" && this.connection) {
+      this.connection.progressTime = this.connection.lastReceiveTime;
     } else if (response.body.case === "nodeStopping") {
       this.isStopping = true;
       this.#scheduleLivenessCheck(0);
-    } else {
+    } else if (this.owner === this) {
       for (const channel of this.#pool.channels.values()) channel.router.onNotice(this, response);
     }
   }
@@ -182,6 +240,16 @@ export class Node implements ConnectionListener {
     this.#nextConnectTime = getTime() + computeBackoff(this.#failureCount++, 50, 2000);
     this.#pool.handshakes.recordFailure(this, getTime());
     this.#notifyChannels();
+  }
+
+  /** Only the end of the connection stops the responses to calls that have timed out. */
+  #recordAbandonedResponse(responseBytes: number): void {
+    const now = getTime();
+    if (this.#abandonedBytes === 0) this.#abandonedSince = now;
+    this.#abandonedBytes += responseBytes;
+    if (this.#abandonedBytes > MAX_ABANDONED_BYTES && now - this.#abandonedSince > MAX_ABANDONED_MS) {
+      this.onFailure(FailureCode.UNAVAILABLE, "the connection carries only abandoned responses");
+    }
   }
 
   #getLastReceiveTime(): number {

@@ -67,6 +67,9 @@ export class Pool {
   close(): void {
     this.isClosed = true;
     for (const channel of this.channels.values()) channel.close();
-    for (const node of this.#nodes.values()) node.disconnect();
+    for (const node of this.#nodes.values()) {
+      node.disconnect();
+      node.renewalNode?.disconnect();
+    }
   }
 }

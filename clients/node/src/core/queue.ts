@@ -1,9 +1,7 @@
-import { computeBackoff } from "../waiting.js";
 import { ByteWindow } from "./byte-window.js";
 import type { Call } from "./call.js";
+import { OverloadControl } from "./overload.js";
 
-const MIN_WINDOW = 16;
-const MAX_WINDOW = 1024;
 // The time that a member which answers pings gets for a call follows recent long waits, within these limits.
 const MIN_STALL_TIMEOUT_MS = 500;
 const MAX_STALL_TIMEOUT_MS = 30_000;
@@ -13,14 +11,13 @@ const STALL_MEMORY_MS = 30_000;
 export class CallQueue {
   first: Call | undefined;
   inFlightCount = 0;
+  /** Of requests. */
+  inFlightBytes = 0;
   #last: Call | undefined;
   /** All calls before this one are in flight. */
   #cursor: Call | undefined;
-  #inFlightBytes = 0;
-  #window = MAX_WINDOW;
-  readonly #byteWindow = new ByteWindow();
-  #pausedUntil = 0;
-  #overloadCount = 0;
+  readonly #byteWindow: ByteWindow;
+  readonly #overload = new OverloadControl();
   /**
    * Since when the current member has owed this queue a response. The wait continues across abandoned calls, so that
    * short timeouts do not hide a stall, but it excludes the time without an attempt in flight.
@@ -29,6 +26,10 @@ export class CallQueue {
   #idleSince = 0;
   #stallTimeoutMs = 0;
   #stallExpiry = 0;
+
+  constructor(firstResponseBytes = 0) {
+    this.#byteWindow = new ByteWindow(firstResponseBytes);
+  }
 
   addCall(call: Call): void {
     call.previous = this.#last;
@@ -63,36 +64,35 @@ export class CallQueue {
 
   /** Returns the first call without an attempt, if it may be sent now. The caller must send or fail it. */
   takeSendable(now: number): Call | undefined {
-    if (
-      now < this.#pausedUntil ||
-      this.inFlightCount >= this.#window ||
-      this.#inFlightBytes >= this.#byteWindow.getLimit(now)
-    ) {
+    const bytes = this.inFlightBytes + this.inFlightCount * this.#byteWindow.estimateResponseBytes(now);
+    if (!this.#overload.allowsAttempt(now, this.inFlightCount) || bytes >= this.#byteWindow.getLimit(now))
       return undefined;
-    }
     while (this.#cursor?.node) this.#cursor = this.#cursor.next;
     return this.#cursor;
   }
 
   recordAttemptStart(call: Call, now: number): void {
     if (this.inFlightCount++ === 0) this.#waitingSince += Math.max(0, now - this.#idleSince);
-    this.#inFlightBytes += call.body.length;
+    this.inFlightBytes += call.body.length;
     this.#waitingSince = Math.min(this.#waitingSince, now);
   }
 
   recordAttemptEnd(call: Call, now: number): void {
     this.#idleSince = now;
     this.inFlightCount--;
-    this.#inFlightBytes -= call.body.length;
+    this.inFlightBytes -= call.body.length;
   }
 
   getWait(now: number): number {
     return this.inFlightCount === 0 ? 0 : now - this.#waitingSince;
   }
 
-  /** Whether the current member has answered no call of this queue for too long. */
-  isStalled(now: number): boolean {
-    return this.getWait(now) > this.#getStallTimeout(now);
+  /**
+   * Whether the current member has answered no call of this queue for too long. The time before `progressTime`, in which
+   * the calls were behind a transfer, is excluded.
+   */
+  isStalled(now: number, progressTime: number): boolean {
+    return Math.min(this.getWait(now), now - progressTime) > this.#getStallTimeout(now);
   }
 
   /** Ends the wait at a response or a move. After a long wait, the next may be longer. */
@@ -107,19 +107,14 @@ export class CallQueue {
     this.#waitingSince = this.inFlightCount > 0 ? now : Infinity;
   }
 
-  recordResult(call: Call, now: number): void {
-    this.#byteWindow.recordResult(now, call.body.length);
-    this.#overloadCount = 0;
-    this.#window = Math.min(MAX_WINDOW, this.#window + 1);
+  recordResult(call: Call, responseBytes: number, now: number): void {
+    this.#byteWindow.recordResult(now, call.body.length, responseBytes);
+    this.#overload.recordResult(now);
   }
 
-  recordOverload(now: number, minDelayMs: number): void {
-    // The refusals of one window count once.
-    if (now >= this.#pausedUntil) {
-      this.#pausedUntil = now + computeBackoff(this.#overloadCount++, 10, 500);
-      this.#window = Math.max(MIN_WINDOW, this.#window >> 1);
-    }
-    this.#pausedUntil = Math.max(this.#pausedUntil, now + minDelayMs);
+  /** Follows the end of the refused attempt of `call`. */
+  recordOverload(call: Call, now: number, delayMs: number): void {
+    this.#overload.recordRefusal(now, call.sendTime, delayMs, this.inFlightCount + 1);
   }
 
   #getStallTimeout(now: number): number {

@@ -69,7 +69,9 @@ export class Router {
       const idField = encodeUint64Field(RequestSchema.field.groupId.number, id);
       this.group = { id, idField, members: new MemberSelector(this.#pool) };
     }
-    this.group.members.offerRoute(route);
+    if (this.group.members.offerRoute(route)) {
+      for (const renewer of this.#channel.renewers) renewer.onNewView();
+    }
     this.#channel.scheduleSend();
   }
 
@@ -107,13 +109,13 @@ export class Router {
     return messages.join("; ") || "no member has answered";
   }
 
-  /** Moves the streams away from a replaced primary, unless that is `sender`. It may be paused or cut off. */
+  /** Leaves a replaced primary, unless that is `sender`. It may be paused or cut off. */
   #onViewReported(sender: Node, route: Route): void {
     const members = this.group?.members;
     const former = members?.findPrimary();
     this.offerRoute(route);
     if (!members || !former || former === sender || former === members.findPrimary()) return;
     members.recordStall(former, getTime());
-    this.#channel.reopenStreams(former);
+    this.#channel.retryCallsAt(former, former.isSilent(getTime()));
   }
 }

@@ -8,11 +8,9 @@ from collections.abc import Callable
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.byte_window import ByteWindow
-from viewstamp._core.nodes import Node, compute_backoff
+from viewstamp._core.nodes import Node
+from viewstamp._core.overload import OverloadControl
 from viewstamp.errors import ViewstampError
-
-_MIN_WINDOW = 16
-_MAX_WINDOW = 1024
 
 # The time that a member which answers pings gets for a call. It follows recent long waits.
 _MIN_STALL_SECONDS = 0.5
@@ -23,7 +21,16 @@ _STALL_MEMORY_SECONDS = 30
 class Call:
     """One operation across all its attempts, of which at most one is awaited at a time."""
 
-    __slots__ = ("attempt_id", "deadline", "group_id", "is_unresolved", "node", "request", "size")
+    __slots__ = (
+        "attempt_id",
+        "deadline",
+        "group_id",
+        "is_unresolved",
+        "node",
+        "request",
+        "send_time",
+        "size",
+    )
 
     is_stream = False
 
@@ -33,9 +40,10 @@ class Call:
         # If not 0, no other group may get the call. After a response, the group that has sent it.
         self.group_id = group_id
         self.size = 0
-        # The node and request id of the awaited attempt.
+        # The node, request id and start of the awaited attempt.
         self.node: Node | None = None
         self.attempt_id = 0
+        self.send_time = 0.0
         # An earlier attempt of this write may have executed.
         self.is_unresolved = False
 
@@ -110,20 +118,19 @@ class StreamCall(Call):
 class CallQueue:
     """The unfinished calls of one kind, in the order of their start."""
 
-    def __init__(self) -> None:
+    def __init__(self, first_response_bytes: int = 0) -> None:
         self.calls: dict[Call, None] = {}
         self.in_flight_count = 0
+        # Of requests.
+        self.in_flight_bytes = 0
+        self.overload = OverloadControl()
         # Since when the current member has owed this queue a response. The wait continues across
         # abandoned calls, but it excludes the time without an attempt in flight.
         self._waiting_since = math.inf
         self._idle_since = 0.0
         # May still contain calls that have been removed.
         self._unsent: deque[Call] = deque()
-        self._in_flight_bytes = 0
-        self._window = _MAX_WINDOW
-        self._byte_window = ByteWindow()
-        self._paused_until = 0.0
-        self._overload_count = 0
+        self._byte_window = ByteWindow(first_response_bytes)
         self._stall_seconds = _MIN_STALL_SECONDS
         self._stall_expiry = 0.0
 
@@ -142,7 +149,7 @@ class CallQueue:
 
     def take_sendable(self, now: float) -> Call | None:
         """Returns the next call if it may be sent now. The caller must then send it."""
-        while self._unsent and now >= self._paused_until:
+        while self._unsent:
             call = self._unsent[0]
             if call not in self.calls or call.node is not None:
                 self._unsent.popleft()
@@ -152,7 +159,8 @@ class CallQueue:
                 if not self.in_flight_count:
                     self._waiting_since += max(0, now - self._idle_since)
                 self.in_flight_count += 1
-                self._in_flight_bytes += call.size
+                self.in_flight_bytes += call.size
+                call.send_time = now
                 self._waiting_since = min(self._waiting_since, now)
                 return self._unsent.popleft()
             else:
@@ -161,16 +169,19 @@ class CallQueue:
 
     def record_attempt_end(self, call: Call) -> None:
         self.in_flight_count -= 1
-        self._in_flight_bytes -= call.size
+        self.in_flight_bytes -= call.size
         if not self.in_flight_count:
             self._idle_since = clock.get_time()
 
     def get_wait_seconds(self, now: float) -> float:
         return now - self._waiting_since if self.in_flight_count else 0
 
-    def is_stalled(self, now: float) -> bool:
-        """Returns True if the current member has answered no call of this queue for too long."""
-        return self.get_wait_seconds(now) > self._get_stall_seconds(now)
+    def is_stalled(self, now: float, progress_time: float) -> bool:
+        """Returns True if the member has answered no call of this queue for too long.
+
+        The time before `progress_time`, in which the calls were behind a transfer, is excluded.
+        """
+        return min(self.get_wait_seconds(now), now - progress_time) > self._get_stall_seconds(now)
 
     def restart_wait(self, now: float) -> None:
         """Ends the wait at a response or a move. After a long wait, the next may be longer."""
@@ -183,24 +194,19 @@ class CallQueue:
             self._stall_expiry = now + _STALL_MEMORY_SECONDS
         self._waiting_since = now if self.in_flight_count else math.inf
 
-    def record_result(self, call: Call, now: float) -> None:
-        self._byte_window.record_result(now, call.size)
-        self._overload_count = 0
-        if self._window < _MAX_WINDOW:
-            self._window += 1
+    def record_result(self, call: Call, response_bytes: int, now: float) -> None:
+        self._byte_window.record_result(now, call.size, response_bytes)
+        self.overload.record_result(now)
 
-    def record_overload(self, now: float, min_delay_seconds: float) -> None:
-        # The refusals of one window count once.
-        if now >= self._paused_until:
-            self._paused_until = now + compute_backoff(self._overload_count, 0.01, 0.5)
-            self._overload_count += 1
-            self._window = max(_MIN_WINDOW, self._window // 2)
-        self._paused_until = max(self._paused_until, now + min_delay_seconds)
+    def record_overload(self, call: Call, now: float, delay_seconds: float) -> None:
+        """Follows the end of the refused attempt of `call`."""
+        self.overload.record_refusal(now, call.send_time, delay_seconds, self.in_flight_count + 1)
 
     def _get_stall_seconds(self, now: float) -> float:
         return self._stall_seconds if now < self._stall_expiry else _MIN_STALL_SECONDS
 
     def _has_capacity(self, call: Call, now: float) -> bool:
-        return self.in_flight_count < self._window and self._byte_window.has_capacity(
-            now, self._in_flight_bytes
-        )
+        if not self.overload.allows_attempt(now, self.in_flight_count):
+            return False
+        response_bytes = self.in_flight_count * self._byte_window.estimate_response_bytes(now)
+        return self._byte_window.has_capacity(now, self.in_flight_bytes + response_bytes)

@@ -9,9 +9,9 @@ from functools import partial
 from viewstamp import _proto as proto
 from viewstamp._core import clock
 from viewstamp._core.calls import Call, CallQueue, UnaryCall
-from viewstamp._core.duplicate import Duplicate
 from viewstamp._core.members import MemberSelector
 from viewstamp._core.nodes import Node, NodePool
+from viewstamp._core.renewals import Renewer
 from viewstamp._core.resolver import Resolver
 from viewstamp._core.writes import WriteQueue
 from viewstamp.errors import (
@@ -27,6 +27,9 @@ MAX_REQUEST_BYTES = 1536 * 1024 - 128
 _TICK_SECONDS = 0.01
 
 _MAX_FAILOVER_COUNT = 6
+
+# What a read is expected to return while no recent response tells more.
+_FIRST_READ_RESPONSE_BYTES = 64 << 10
 
 # A node below this feature level ignores `hashes_keys`.
 _KEY_HASHING_LEVEL = 4
@@ -66,16 +69,14 @@ class Channel:
         self.group_id = 0
         # Each is called with the reason when the current group is deleted or replaced.
         self.group_end_listeners: set[Callable[[str], None]] = set()
-        self._renewals = CallQueue()
+        self.renewers: set[Renewer] = set()
         # Streams of grants, and the registration.
         self._urgent_calls = CallQueue()
         self._writes = WriteQueue()
-        self._reads = CallQueue()
-        self._queues = (self._renewals, self._urgent_calls, self._writes, self._reads)
+        self._reads = CallQueue(_FIRST_READ_RESPONSE_BYTES)
+        self._queues = (self._urgent_calls, self._writes, self._reads)
         self._established_streams: dict[Call, None] = {}
-        # One per renewal.
-        self._duplicates: dict[Call, Duplicate] = {}
-        self._selector: MemberSelector | None = None
+        self.selector: MemberSelector | None = None
         self._resolver: Resolver | None = None
         self._retired_group_id = 0
         self._member: Node | None = None
@@ -85,6 +86,7 @@ class Channel:
         self._failover_count = 0
         # Since when the calls have had no result.
         self._unserved_since = math.inf
+        self._last_service_time = -math.inf
         self._next_deadline = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._is_send_scheduled = False
@@ -99,11 +101,8 @@ class Channel:
                 f"a request of {call.size} bytes exceeds the limit of {MAX_REQUEST_BYTES} bytes"
             )
         if call.group_id not in (0, self.group_id):
-            raise create_error(proto.NAMESPACE_NOT_FOUND, self._describe_group_end())
-        queue = self._get_queue(call)
-        queue.add_call(call)
-        if queue is self._renewals:
-            self._duplicates[call] = Duplicate(call, clock.get_time(), self._on_duplicate_result)
+            raise create_error(proto.NAMESPACE_NOT_FOUND, self.describe_group_end())
+        self._get_queue(call).add_call(call)
         self._next_deadline = min(self._next_deadline, call.deadline)
         self._schedule_send()
 
@@ -111,8 +110,6 @@ class Channel:
         """Removes `call`, if it is unfinished, without reporting to it."""
         self._end_attempt(call)
         self._established_streams.pop(call, None)
-        if (duplicate := self._duplicates.pop(call, None)) is not None:
-            duplicate.end_attempt()
         queue = self._get_queue(call)
         if call in queue.calls:
             queue.remove_call(call)
@@ -123,13 +120,15 @@ class Channel:
             request.group_id = self.group_id
             self._member.send_request(request, lambda _: None)
         self._fail_calls(self._list_calls(), proto.UNAVAILABLE, "the client is closed")
+        for renewer in list(self.renewers):
+            renewer.close()
         if self._timer is not None:
             self._timer.cancel()
 
     def describe_problem(self) -> str:
-        if self._selector is None:
+        if self.selector is None:
             return self._resolver.describe_problem() if self._resolver else "no route is known"
-        failures = [node.failure.message for node in self._selector.members if node.failure]
+        failures = [node.failure.message for node in self.selector.members if node.failure]
         return self._last_refusal or "; ".join(failures) or "no member has answered"
 
     def on_node_changed(self, node: Node) -> None:
@@ -137,31 +136,51 @@ class Channel:
             self._retry_calls(call for call in self._list_calls() if call.node is node)
         if self._resolver is not None:
             self._resolver.on_node_changed(node)
+        for renewer in list(self.renewers):
+            renewer.on_node_changed(node)
         self._schedule_send()
+
+    def update_member(self, now: float) -> None:
+        """Follows the group's changes, also while the client has only renewals."""
+        former = self._member
+        if self._select_member(now) is not former:
+            self._schedule_send()
+
+    def resolve_if_unserved(self, wait_start_time: float, now: float) -> None:
+        """Asks for the route if the members refuse or are silent, but not if they are slow."""
+        selector = self.selector
+        if selector is None or (
+            now - max(wait_start_time, self._last_service_time) > _RESOLVE_DELAY_SECONDS
+            and (
+                selector.has_recent_refusal()
+                or not any(node.is_responsive(now) for node in selector.members)
+            )
+        ):
+            self._poll_resolver(now)
 
     def on_notice(self, sender: Node, response: proto.Response) -> None:
         if response.HasField("route_change"):
             self._on_view_reported(sender, response.route_change)
-            if self._selector is not None and response.route_change.group_id == self.group_id:
-                self._selector.update_sick_members(sender, response.route_change)
-                self._leave_sick_members(self._selector, clock.get_time())
-        elif response.HasField("address_change") and self._selector is not None:
-            self._selector.update_address(response.address_change)
+            if self.selector is not None and response.route_change.group_id == self.group_id:
+                self.selector.update_sick_members(sender, response.route_change)
+                self._leave_sick_members(self.selector, clock.get_time())
+        elif response.HasField("address_change") and self.selector is not None:
+            self.selector.update_address(response.address_change)
 
     def uses_node(self, node: Node) -> bool:
         return node is self._member
 
     def leave_node(self, node: Node, now: float) -> None:
-        if self._selector is None or node not in self._selector.members:
+        if self.selector is None or node not in self.selector.members:
             return
         member = self._select_member(now)
-        if member is not None and member is not node and not self._selector.should_leave(member):
+        if member is not None and member is not node and not self.selector.should_leave(member):
             self._reopen_streams(node)
         self._schedule_send()
 
     def maintain_standby(self, node: Node, now: float) -> None:
         """Addresses the group once per standby connection, which then reports each new view."""
-        selector = self._selector
+        selector = self.selector
         if selector is None or node is not self._member:
             return
         standby = selector.maintain_standby(node, now)
@@ -198,8 +217,6 @@ class Channel:
 
     def _get_queue(self, call: Call) -> CallQueue:
         body = call.request.WhichOneof("body")
-        if body == "renew_sessions":
-            return self._renewals
         if body == "watch_grants" or call is self._registration:
             return self._urgent_calls
         return self._writes if body == "write" else self._reads
@@ -218,23 +235,23 @@ class Channel:
         self._is_send_scheduled = False
         if not any(queue.calls for queue in self._queues):
             self._unserved_since = math.inf
-            self._stop_resolver()
+            if not self.renewers:
+                self._stop_resolver()
             return
         now = clock.get_time()
         self._unserved_since = min(self._unserved_since, now)
         if self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(_TICK_SECONDS, self._run_timer)
-        if self._selector is None or now - self._unserved_since > _RESOLVE_DELAY_SECONDS:
-            self._poll_resolver(now)
+        self.resolve_if_unserved(self._unserved_since, now)
         member = self._select_member(now)
         if member is None:
             return
         if self._writes.calls and not self._writes.client_id and self._registration is None:
             command = proto.Command(register_client=proto.Empty())
             self._start_registration(proto.Request(write=proto.Write(command=command)))
-        is_probed = self._selector is not None and self._selector.is_probed(member, now)
+        is_probed = self.selector is not None and self.selector.is_probed(member, now)
         for queue in self._queues:
-            while not (is_probed and queue.in_flight_count and queue is not self._renewals):
+            while not (is_probed and queue.in_flight_count):
                 if (call := queue.take_sendable(now)) is None:
                     break
                 request = call.request
@@ -261,10 +278,11 @@ class Channel:
         self._fail_calls([call], proto.UNSUPPORTED, message)
 
     def _select_member(self, now: float) -> Node | None:
-        selector, current = self._selector, self._member
+        selector, current = self.selector, self._member
         if selector is None:
             return None
-        is_stalled = any(queue.is_stalled(now) for queue in self._queues)
+        progress_time = current.get_progress_time() if current else -math.inf
+        is_stalled = any(queue.is_stalled(now, progress_time) for queue in self._queues)
         if current is not None and is_stalled:
             selector.demote_member(current, now)
         best = selector.select_member(now)
@@ -296,10 +314,10 @@ class Channel:
         now = clock.get_time()
         if now >= self._next_deadline:
             self._expire_calls(now)
-        if self._member is not None and self._selector is not None:
-            for duplicate in self._duplicates.values():
-                duplicate.send_if_due(self._selector, now)
+        if self._member is not None:
             late_seconds = self._member.get_late_seconds() * (1 << max(0, self._failover_count - 2))
+            in_flight_bytes = sum(queue.in_flight_bytes for queue in self._queues)
+            late_seconds += self._member.get_transfer_seconds(in_flight_bytes, now)
             if any(queue.get_wait_seconds(now) > late_seconds for queue in self._queues):
                 self._member.ping_if_silent(now, late_seconds)
         self._send_calls()
@@ -331,6 +349,7 @@ class Channel:
             self._failover_count = 0
             queue.record_attempt_end(call)
             queue.restart_wait(now)
+            member.record_result(call.send_time, now)
             if is_failure or not call.is_stream:
                 member.forget_request(call.attempt_id)
                 call.node = None
@@ -339,25 +358,32 @@ class Channel:
             self._handle_failure(queue, call, member, response.failure)
             return
         queue.remove_call(call)
-        queue.record_result(call, now)
-        self._record_service()
+        queue.record_result(call, member.response_bytes, now)
+        self.record_service(now)
         call.group_id = self.group_id
         if call.is_stream:
             call.deadline = math.inf
             self._established_streams[call] = None
         call.handle_response(response)
 
-    def _on_duplicate_result(self, call: Call, response: proto.Response) -> None:
-        self.cancel_call(call)
-        self._record_service()
-        call.handle_response(response)
-
-    def _record_service(self) -> None:
-        self._unserved_since = math.inf
+    def record_service(self, now: float) -> None:
+        self._unserved_since, self._last_service_time = math.inf, now
         self._last_refusal = ""
-        if self._selector is not None:
-            self._selector.record_result()
+        if self.selector is not None:
+            self.selector.record_result()
         self._stop_resolver()
+
+    def record_refusal(self, node: Node, failure: proto.Failure) -> None:
+        """Applies what a failed attempt tells about the group and its members."""
+        self._last_refusal = failure.message
+        if failure.code == proto.NAMESPACE_NOT_FOUND:
+            self._retire_group()
+        elif failure.code in _MEMBER_REFUSALS and self.selector is not None:
+            now = clock.get_time()
+            self.selector.record_refusal(node.owner, now, failure.retry_delay_millis / 1000)
+            if failure.code == proto.NOT_PRIMARY:
+                self.selector.record_redirect(node.owner, now)
+            self._offer_route(failure.route)
 
     def _handle_failure(
         self, queue: CallQueue, call: Call, member: Node, failure: proto.Failure
@@ -365,30 +391,23 @@ class Channel:
         code, now, delay_seconds = failure.code, clock.get_time(), failure.retry_delay_millis / 1000
         self._last_refusal = failure.message
         if code in _FINAL_FAILURES:
-            self._record_service()
+            self.record_service(now)
             call.is_unresolved = False
             self._fail_calls([call], code, failure.message)
-        elif code in _MEMBER_REFUSALS:
+        elif code in _MEMBER_REFUSALS or code == proto.NAMESPACE_NOT_FOUND:
             call.is_unresolved |= code == proto.OUTCOME_UNKNOWN and queue is self._writes
             queue.retry_call(call)
-            if self._selector is not None:
-                self._selector.record_refusal(member, now, delay_seconds)
-                if code == proto.NOT_PRIMARY:
-                    self._selector.record_redirect(member, now)
-            self._offer_route(failure.route)
+            self.record_refusal(member, failure)
         elif code in (proto.OVERLOADED, proto.OUT_OF_ORDER):
             write = call.request.write
             # No predecessor explains OUT_OF_ORDER for the lowest number, which must not spin.
             if code == proto.OVERLOADED or write.request_number == write.lowest_pending_number:
-                queue.record_overload(now, delay_seconds)
+                queue.record_overload(call, now, delay_seconds)
             self._unserved_since = math.inf
             queue.retry_call(call)
-        elif code == proto.NAMESPACE_NOT_FOUND:
-            queue.retry_call(call)
-            self._retire_group()
         elif code == proto.CLIENT_EVICTED and queue is self._writes:
             # The pause keeps a full client table from causing a loop of registrations.
-            queue.record_overload(now, delay_seconds)
+            queue.record_overload(call, now, delay_seconds)
             self._start_registration(self._writes.create_unregistration())
             self._discard_client_id(code, failure.message)
         else:
@@ -468,13 +487,19 @@ class Channel:
     # Routes
 
     def _on_view_reported(self, sender: Node, route: proto.Route) -> None:
-        """Moves the streams from a replaced primary that is not `sender`, as it may be paused."""
-        selector = self._selector
+        """Leaves a replaced primary that is not `sender`, because it may be paused."""
+        selector = self.selector
         former = selector.find_primary() if selector else None
         self._offer_route(route)
         if selector and former and former not in (sender, selector.find_primary()):
-            selector.demote_member(former, clock.get_time())
-            self._reopen_streams(former)
+            now = clock.get_time()
+            selector.demote_member(former, now)
+            is_silent = former.is_silent(now)
+            self._retry_calls(
+                call
+                for call in self._list_calls()
+                if call.node is former and (call.is_stream or is_silent)
+            )
 
     def _offer_route(self, route: proto.Route) -> None:
         is_current_group = route.group_id == self.group_id != 0
@@ -487,16 +512,17 @@ class Channel:
                 self._retire_group()
             self._stop_resolver()
             self.group_id = route.group_id
-            self._selector = MemberSelector(self.pool, route)
-        elif self._selector is not None:
-            self._selector.offer_route(route)
+            self.selector = MemberSelector(self.pool, route)
+        elif self.selector is not None and self.selector.offer_route(route):
+            for renewer in list(self.renewers):
+                renewer.on_new_view()
         self._schedule_send()
 
     def _retire_group(self) -> None:
-        message = self._describe_group_end()
+        message = self.describe_group_end()
         self._stop_resolver()
         self._retired_group_id, self.group_id = self.group_id, 0
-        self._selector = self._member = None
+        self.selector = self._member = None
         self._discard_client_id(proto.NAMESPACE_NOT_FOUND, message)
         pinned_calls = [call for call in self._list_calls() if call.group_id]
         self._fail_calls(pinned_calls, proto.NAMESPACE_NOT_FOUND, message)
@@ -504,12 +530,12 @@ class Channel:
         for listener in list(self.group_end_listeners):
             listener(message)
 
-    def _describe_group_end(self) -> str:
+    def describe_group_end(self) -> str:
         return f"namespace {self.namespace!r} was deleted or replaced"
 
     def _poll_resolver(self, now: float) -> None:
         if self._resolver is None:
-            members = self._selector.members if self._selector else []
+            members = self.selector.members if self.selector else []
             nodes = list(dict.fromkeys(self.pool.endpoints + members))
             nodes.sort(key=lambda node: not node.is_responsive(now))
             request = proto.ResolveRequest(
@@ -525,6 +551,6 @@ class Channel:
 
     def _on_resolve_failure(self, failure: proto.Failure) -> None:
         # With a route, the members decide whether the group still exists.
-        if self._selector is None:
+        if self.selector is None:
             self._stop_resolver()
             self._fail_calls(self._list_calls(), failure.code, failure.message)

@@ -1,7 +1,9 @@
 """The frames of one TCP connection."""
 
 import asyncio
+import math
 import os
+import select
 import struct
 import weakref
 from collections.abc import Callable
@@ -13,6 +15,9 @@ _LENGTH = struct.Struct(">I")
 
 # The protocol's largest frame is a watch response of 511 MiB.
 _MAX_FRAME_BYTES = 512 << 20
+
+# The size of a TLS record, and so the least progress that either end can observe.
+SEGMENT_BYTES = 16 << 10
 
 _open_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 
@@ -27,6 +32,8 @@ class Connection(asyncio.Protocol):
         on_lost: Callable[["Connection", Exception | None], None],
     ) -> None:
         self.last_receive_time = clock.get_time()
+        # When the connection has last been seen to carry a backlog or a large frame.
+        self.progress_time = -math.inf
         self._on_open = on_open
         self._on_frame = on_frame
         self._on_lost = on_lost
@@ -44,6 +51,17 @@ class Connection(asyncio.Protocol):
         output, self._output = self._output, []
         if output and self._transport is not None:
             self._transport.write(b"".join(output))
+
+    def has_unread_input(self) -> bool:
+        """After a blocked event loop, a response can wait in the socket for another iteration."""
+        socket = self._transport and self._transport.get_extra_info("socket")
+        if not socket or socket.fileno() < 0:
+            return False
+        if not hasattr(select, "poll"):
+            return bool(select.select([socket], [], [], 0)[0])
+        poller = select.poll()
+        poller.register(socket, select.POLLIN)
+        return bool(poller.poll(0))
 
     def abort(self) -> None:
         """Closes the connection. No further frame is delivered."""
@@ -74,6 +92,8 @@ class Connection(asyncio.Protocol):
                 return
             end_offset = offset + _LENGTH.size + length
             if end_offset > len(buffer):
+                if length > SEGMENT_BYTES:
+                    self.progress_time = self.last_receive_time
                 break
             self._on_frame(bytes(buffer[offset + _LENGTH.size : end_offset]))
             offset = end_offset

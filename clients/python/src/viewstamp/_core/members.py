@@ -38,10 +38,11 @@ class MemberSelector:
         self._refusal_count = 0
         self.offer_route(route)
 
-    def offer_route(self, route: proto.Route) -> None:
+    def offer_route(self, route: proto.Route) -> bool:
+        """Returns True if `route` has a new view."""
         version, known_version = (route.epoch, route.view), (self.route.epoch, self.route.view)
         if version < known_version:
-            return
+            return False
         if version > known_version:
             # A view change explains the earlier refusals.
             self._avoided_until.clear()
@@ -55,6 +56,7 @@ class MemberSelector:
             for member in route.members
         }
         self._order_members()
+        return version > known_version
 
     def update_address(self, member: proto.RouteMember) -> None:
         if member.node in self._addresses_by_name and member.address:
@@ -111,10 +113,25 @@ class MemberSelector:
     def is_usable(self, node: Node, now: float) -> bool:
         return node.is_responsive(now) and now >= self._avoided_until.get(node, 0)
 
+    def is_suspected(self, node: Node, now: float) -> bool:
+        """Returns True if `node` is silent, has just refused a call, or should be left."""
+        return (
+            not node.get_renewal_node().is_responsive(now)
+            or now < self._avoided_until.get(node, 0)
+            or self.should_leave(node)
+        )
+
+    def has_recent_refusal(self) -> bool:
+        return self._refusal_count > 0
+
+    def list_members(self, now: float) -> list[Node]:
+        """Returns the members in the order of preference."""
+        return sorted(self.members, key=lambda node: self._get_demotion_end(node, now))
+
     def select_member(self, now: float, excluded: Node | None = None) -> Node | None:
         """Returns the most preferred usable member, and starts to connect to a better one."""
         may_connect = True
-        for node in sorted(self.members, key=lambda node: self._get_demotion_end(node, now)):
+        for node in self.list_members(now):
             if node is excluded:
                 continue
             if self.is_usable(node, now):

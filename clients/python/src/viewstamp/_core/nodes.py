@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import random
 import re
@@ -13,7 +14,7 @@ from google.protobuf.message import DecodeError
 
 from viewstamp import _proto as proto
 from viewstamp._core import clock
-from viewstamp._core.connection import Connection
+from viewstamp._core.connection import SEGMENT_BYTES, Connection
 from viewstamp._core.credentials import Credentials
 from viewstamp._core.handshakes import HandshakeBackoff
 from viewstamp._core.hosts import HostResolver
@@ -32,6 +33,15 @@ _STREAM_PING_TIMEOUT_SECONDS = 0.4
 _PING_TIMEOUT_SECONDS = 3
 # Exceeds the usual pause of a healthy node, and its backlog after a failover.
 _MIN_LATE_SECONDS = 0.04
+# A connection counts as transferring for this time after its progress.
+_TRANSFER_MEMORY_SECONDS = 1
+# The time of one segment on the slowest link on which a transfer is not taken for silence.
+_SEGMENT_SECONDS = 0.25
+# A result after this time shows a backlog, behind which the connection's other calls wait too.
+_BACKLOG_SECONDS = 0.25
+# A connection that has delivered only abandoned responses beyond both limits is replaced.
+_MAX_ABANDONED_BYTES = 256 << 10
+_MAX_ABANDONED_SECONDS = 1
 _STOPPING_POLL_SECONDS = 0.01
 # The least time before a connection to a node that has stopped.
 _RESTART_DELAY_SECONDS = 1
@@ -119,6 +129,8 @@ class NodePool:
         self.is_closed = True
         for node in self._nodes.values():
             node.close()
+            if node.renewal_node is not None:
+                node.renewal_node.close()
 
 
 class Node:
@@ -128,8 +140,13 @@ class Node:
     learn of that as listeners of the pool.
     """
 
-    def __init__(self, pool: NodePool, address: str) -> None:
+    def __init__(self, pool: NodePool, address: str, owner: "Node | None" = None) -> None:
         self.address = address
+        # A second connection to the address, which carries only renewals. Its `owner` is this node.
+        self.renewal_node: Node | None = None
+        self.owner = owner or self
+        # The size of the response that a handler is given.
+        self.response_bytes = 0
         self.is_ready = False
         # The node has sent `node_stopping` on the current connection.
         self.is_stopping = False
@@ -150,6 +167,8 @@ class Node:
         self._trust_version = 0
         self._handlers: dict[int, Callable[[proto.Response], None]] = {}
         self._last_request_id = 0
+        self._abandoned_bytes = 0
+        self._abandoned_since = 0.0
         self._ping_time = 0.0
         self._round_trip_seconds = 0.0
         self._failure_count = 0
@@ -184,6 +203,39 @@ class Node:
         if self._connection is not None and self.is_ready:
             self._connection.send_frame(request.SerializeToString())
 
+    def flush_frames(self) -> None:
+        if self._connection is not None:
+            self._connection.flush_frames()
+
+    def open_renewal_connection(self, now: float) -> None:
+        if self.owner is self:
+            self.renewal_node = self.renewal_node or Node(self._pool, self.address, self)
+            self.renewal_node.connect(now)
+
+    def get_renewal_node(self) -> "Node":
+        node = self.renewal_node
+        return node if node is not None and node.is_ready and not node.is_stopping else self
+
+    def get_progress_time(self) -> float:
+        return self._connection.progress_time if self._connection else -math.inf
+
+    def is_transferring(self, now: float) -> bool:
+        return now - self.get_progress_time() < _TRANSFER_MEMORY_SECONDS
+
+    def record_result(self, send_time: float, now: float) -> None:
+        if self._connection is not None and now - send_time > _BACKLOG_SECONDS:
+            self._connection.progress_time = now
+
+    def get_transfer_seconds(self, in_flight_bytes: int, now: float) -> float:
+        """Returns the silence that a slow link explains."""
+        if self.is_transferring(now):
+            return _SEGMENT_SECONDS
+        return _SEGMENT_SECONDS * min(1, in_flight_bytes / SEGMENT_BYTES)
+
+    def is_silent(self, now: float) -> bool:
+        connection = self._connection
+        return connection is None or now - connection.last_receive_time > self.get_late_seconds()
+
     def forget_request(self, request_id: int) -> None:
         self._handlers.pop(request_id, None)
 
@@ -202,12 +254,18 @@ class Node:
             request_id = self.send_request(
                 proto.Request(ping=proto.Empty()), lambda _: self._on_pong(request_id, now)
             )
+            connection.flush_frames()
 
     def get_ping_age(self, now: float) -> float:
         """Returns the time since a ping after which no byte has arrived, or 0."""
-        if self._connection is None or self._ping_time <= self._connection.last_receive_time:
+        connection = self._connection
+        if connection is None or self._ping_time <= connection.last_receive_time:
             return 0
-        return now - self._ping_time
+        age_seconds = now - self._ping_time
+        if age_seconds >= _MIN_LATE_SECONDS and connection.has_unread_input():
+            connection.last_receive_time = now
+            return 0
+        return age_seconds
 
     def is_responsive(self, now: float) -> bool:
         return self.is_ready and self.get_ping_age(now) < self.get_late_seconds()
@@ -217,6 +275,7 @@ class Node:
         self.is_ready = self.is_stopping = False
         self._tls_session = None
         self._handlers.clear()
+        self._abandoned_bytes = 0
         if self._task is not None:
             self._task.cancel()
         if connection is not None:
@@ -352,13 +411,30 @@ class Node:
         self._failure_count = 0
         handler = self._handlers.get(response.id)
         if handler is not None:
+            self.response_bytes, self._abandoned_bytes = len(frame), 0
             handler(response)
+        elif response.id:
+            self._record_abandoned_response(len(frame))
+        elif response.HasField("upload_progress") and self._connection is not None:
+            self._connection.progress_time = self._connection.last_receive_time
         elif response.HasField("node_stopping") and not self.is_stopping:
             self.is_stopping = True
             self._leave_stopping_node(self._connection)
-        elif response.id == 0:
+        elif self.owner is self:
             for listener in list(self._pool.listeners):
                 listener.on_notice(self, response)
+
+    def _record_abandoned_response(self, response_bytes: int) -> None:
+        """Only the end of the connection stops the responses to calls that have timed out."""
+        now = clock.get_time()
+        if not self._abandoned_bytes:
+            self._abandoned_since = now
+        self._abandoned_bytes += response_bytes
+        if (
+            self._abandoned_bytes > _MAX_ABANDONED_BYTES
+            and now - self._abandoned_since > _MAX_ABANDONED_SECONDS
+        ):
+            self._fail(proto.UNAVAILABLE, "the connection carries only abandoned responses")
 
     def _complete_handshake(self, reply: proto.HelloReply) -> None:
         pool = self._pool

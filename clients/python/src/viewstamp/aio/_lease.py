@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import math
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 from viewstamp import _proto as proto
@@ -11,15 +12,17 @@ from viewstamp._core import clock
 from viewstamp._core.calls import UnaryCall
 from viewstamp._core.channel import Channel
 from viewstamp._core.nodes import NodePool, logger
+from viewstamp._core.renewals import Renewer
 from viewstamp._core.tasks import InternalTask
 from viewstamp.aio._executor import await_callback
+from viewstamp.aio._lateness import Lateness
 from viewstamp.aio._loads import LoadCursor
 from viewstamp.errors import (
     NamespaceNotFoundError,
     NotAppliedError,
     OutcomeUnknownError,
     SessionEndedError,
-    ViewstampError,
+    UnavailableError,
 )
 from viewstamp.grants import LossReason
 
@@ -30,8 +33,6 @@ DRIFT_MARGIN_FRACTION = 0.1
 
 # The event loop's timers do not count a suspension of the host, so no sleep is longer than this.
 _MAX_SLEEP_SECONDS = 0.25
-
-_RENEWAL_RETRY_SECONDS = 0.05
 
 # Between the renewals of a session whose shard loads do not fit into one.
 _LOAD_REPORT_DELAY_SECONDS = 0.1
@@ -66,10 +67,13 @@ class Lease:
         self.ended = asyncio.Event()
         # Called with the reason when all present grants become invalid.
         self.loss_listeners: dict[Callable[[LossReason], None], None] = {}
-        # Called when a renewal has made grants usable again.
+        self.lateness = Lateness(self.ttl)
+        # Called at each acknowledgement from a passed deadline up to the first timely one.
         self.recovery_listeners: set[Callable[[], None]] = set()
         # Shard tokens up to this revision belong to memberships that have left.
         self.last_leave_revision = 0
+        # According to the latest update of the stream of grants.
+        self.accepts_resign_shards = False
         self.loads = LoadCursor(info.session_id)
         self.end_listeners: list[Callable[[], None]] = []
         self._end_message = "it was closed"
@@ -77,10 +81,10 @@ class Lease:
         self._abandon_message: str | None = None
         self._calls: set[UnaryCall] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._background_tasks = [
-            self.start_task(self._renew_periodically(first_send_time)),
-            self.start_task(self._watch_deadline()),
-        ]
+        self._renewer = Renewer(channel, self.ttl)
+        self._due_time = first_send_time + self.ttl / 3
+        self._load_report_time = math.inf
+        self._timer = asyncio.get_running_loop().call_later(0, self._run_timer)
         channel.group_end_listeners.add(self.end)
 
     def find_loss_reason(self) -> LossReason | None:
@@ -90,6 +94,9 @@ class Lease:
         if self.stop_reason is None and self.deadline <= clock.get_time():
             return LossReason.DEADLINE_PASSED
         return self.stop_reason
+
+    def is_late(self) -> bool:
+        return self.lateness.is_late or self.deadline <= clock.get_time()
 
     def is_open(self) -> bool:
         return self.stop_reason is None and not self.is_closing
@@ -169,8 +176,8 @@ class Lease:
         self.channel.group_end_listeners.discard(self.end)
         for listener in self.end_listeners:
             listener()
-        for task in self._background_tasks:
-            task.cancel()
+        self._timer.cancel()
+        self._renewer.close()
         for call in self._calls:
             call.handle_error(self.create_ended_error())
 
@@ -192,46 +199,48 @@ class Lease:
         for listener in list(self.loss_listeners):
             listener(reason)
 
-    async def _watch_deadline(self) -> None:
-        while True:
-            await _sleep_until(self.deadline)
-            if self.deadline <= clock.get_time():
-                self._report_loss(LossReason.DEADLINE_PASSED)
-                await asyncio.sleep(_MAX_SLEEP_SECONDS)
+    def _run_timer(self) -> None:
+        """A task would need another iteration of the event loop, which can take seconds."""
+        if self.channel.pool.is_closed or self.channel.pool.is_inherited():
+            error = UnavailableError("the client is closed, or belongs to another process")
+            self.end_after_failure(str(error), error)
+            return
+        if self.channel.group_id != self.group_id:
+            self.end(self.channel.describe_group_end())
+            return
+        now = clock.get_time()
+        if now >= min(self._due_time, self._load_report_time):
+            self._renew_session(now)
+        self._schedule_timer(now)
+        if self.deadline <= now:
+            self._report_loss(LossReason.DEADLINE_PASSED)
 
-    async def _renew_periodically(self, last_send_time: float) -> None:
-        while True:
-            due_time = last_send_time + self.ttl / 3
-            if self.loads.has_unsent_loads():
-                due_time = min(due_time, clock.get_time() + _LOAD_REPORT_DELAY_SECONDS)
-            await _sleep_until(due_time)
-            last_send_time = await self._renew_session()
+    def _schedule_timer(self, now: float) -> None:
+        end_time = min(self._due_time, self._load_report_time, now + _MAX_SLEEP_SECONDS)
+        if self.deadline > now:
+            end_time = min(end_time, self.deadline)
+        self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(end_time - now, self._run_timer)
 
-    async def _renew_session(self) -> float:
-        """Returns the time before the first send of the renewal that was acknowledged."""
-        start_time = clock.get_time()
-        load_reports = self.loads.take_reports()
-        while True:
-            send_time = clock.get_time()
-            request = proto.Request()
-            request.renew_sessions.sessions.append(self.reference)
-            request.renew_sessions.shard_loads.extend(load_reports)
-            request.renew_sessions.delay_millis = min(int((send_time - start_time) * 1000), 2**31)
-            try:
-                # An acknowledgement is worth less the older its send, so a late one is replaced.
-                response = await self.send_request(request, send_time + self.ttl / 2)
-            except NamespaceNotFoundError as error:
-                self.end(str(error))
-            except ViewstampError as error:
-                if self.channel.pool.is_closed or self.channel.pool.is_inherited():
-                    self.end_after_failure(str(error), error)
-                logger.debug("cannot renew session %d: %s", self.reference.session_id, error)
-            else:
-                if response.renew_sessions.ttl_millis[0] > 0:
-                    self._extend_deadline(send_time)
-                    return send_time
-                self.end("it has expired or was revoked")
-            await asyncio.sleep(_RENEWAL_RETRY_SECONDS)
+    def _renew_session(self, now: float) -> None:
+        due_time = min(self._due_time, now)
+        if now >= self._due_time:
+            # A late timer sends one renewal, not the missed ones.
+            self._due_time = now + self.ttl / 3 - (now - due_time) % (self.ttl / 3)
+        self._load_report_time = math.inf
+        request = proto.Request(group_id=self.group_id)
+        request.renew_sessions.sessions.append(self.reference)
+        request.renew_sessions.shard_loads.extend(self.loads.take_reports())
+        self._renewer.start_renewal(request, due_time, partial(self._on_renewed, now))
+
+    def _on_renewed(self, send_time: float, response: proto.Response) -> None:
+        if not response.renew_sessions.ttl_millis[0]:
+            self.end("it has expired or was revoked")
+            return
+        if self.loads.has_unsent_loads():
+            self._load_report_time = clock.get_time() + _LOAD_REPORT_DELAY_SECONDS
+            self._schedule_timer(clock.get_time())
+        self._extend_deadline(send_time)
 
     def _extend_deadline(self, send_time: float) -> None:
         # A deadline that has passed unnoticed, as in a blocked event loop, still ends its grants.
@@ -239,14 +248,10 @@ class Lease:
         if has_passed:
             self._report_loss(LossReason.DEADLINE_PASSED)
         self.deadline = send_time + self.ttl * (1 - DRIFT_MARGIN_FRACTION)
-        if has_passed:
+        if has_passed or self.lateness.is_late:
+            self.lateness.record_acknowledgement(clock.get_time(), self.deadline)
             for listener in list(self.recovery_listeners):
                 listener()
-
-
-async def _sleep_until(end_time: float) -> None:
-    while (remaining_seconds := end_time - clock.get_time()) > 0:  # noqa: ASYNC110
-        await asyncio.sleep(min(remaining_seconds, _MAX_SLEEP_SECONDS))
 
 
 async def wait_for_event(event: asyncio.Event, timeout: float | None) -> bool:

@@ -14,6 +14,7 @@ from viewstamp.aio._loads import check_load
 from viewstamp.aio._preparations import Preparation, PreparationTable
 from viewstamp.aio._process import ProcessRecord
 from viewstamp.aio._registry import ShardRegistry, Worker
+from viewstamp.aio._resignations import Resignation, ResignationQueue
 from viewstamp.aio.leadership import Leadership
 from viewstamp.errors import NotAppliedError, OutcomeUnknownError
 from viewstamp.grants import FencingToken, LossReason
@@ -57,7 +58,11 @@ class ShardMembership:
         # By shard: the preparations that belong to those grants.
         self._granted_preparations: dict[int, Preparation] = {}
         self._is_delivery_scheduled = False
-        self._decline_timer: asyncio.TimerHandle | None = None
+        self._resignations = ResignationQueue(lease, request.shard_set)
+        # By shard: the latest token whose release the set has requested.
+        self._requested_tokens: dict[int, int] = {}
+        # The resignations since the renewals have become excessively late, or None.
+        self._late_resignations: list[Resignation] | None = None
         # Each token is acted on once, so that a repeated report cannot revive a released shard.
         self._highest_tokens: dict[int, int] = {}
         # Tokens up to this revision belong to earlier memberships of the session.
@@ -77,7 +82,7 @@ class ShardMembership:
         self._left = asyncio.Event()
         self._start_leaving_task: asyncio.Task[int] | None = None
         lease.loss_listeners[self._on_loss] = None
-        lease.recovery_listeners.add(self._schedule_delivery)
+        lease.recovery_listeners.add(self._on_renewed)
         self._task = lease.start_task(self._run())
 
     def get_ownership(self, shard: int) -> Leadership | None:
@@ -200,7 +205,7 @@ class ShardMembership:
         self._left.set()
         lease.loads.sources.pop(self._request.shard_set, None)
         del lease.loss_listeners[self._on_loss]
-        lease.recovery_listeners.discard(self._schedule_delivery)
+        lease.recovery_listeners.discard(self._on_renewed)
         if self._is_replaced:
             execution = self._registry.executor.execute_callback(self._worker.listener.on_replaced)
             await lease.run_callback("on_replaced", execution)
@@ -239,6 +244,9 @@ class ShardMembership:
             self._start_leaving_task = self._lease.start_task(self._lease.release_grants(command))
         self._leave_requested.set()
         self._preparations.close()
+        for resignation in self._resignations.take_deferred():
+            self._resignations.send(resignation)
+        self._schedule_delivery()
         timeout = self._get_leave_timeout() if waits_for_successors else 0
         if not timeout:
             for holder in list(self._holders.values()):
@@ -286,6 +294,9 @@ class ShardMembership:
         ):
             holder.ownership._lose(LossReason.RELEASE_REQUESTED)
         highest_token = self._highest_tokens.get(shard, 0)
+        if grant.release_requested and grant.token >= highest_token:
+            self._requested_tokens[shard] = grant.token
+            self._resignations.send_deferred(shard)
         if grant.token > highest_token or (
             grant.token == highest_token and shard in self._undelivered
         ):
@@ -296,7 +307,42 @@ class ShardMembership:
                 preparation := self._preparations.take_preparation(shard)
             ):
                 self._granted_preparations[shard] = preparation
+            if grant.release_requested and self._member_id and grant.token > self._token_floor:
+                self._decline_grant(shard)
             self._schedule_delivery()
+
+    def _on_renewed(self) -> None:
+        """Asks for the lost shards after a timely renewal, or gives them up after late ones."""
+        lateness = self._lease.lateness
+        if not lateness.is_late:
+            for resignation in self._resignations.take_deferred():
+                self._resignations.send(resignation)
+            if self._late_resignations is not None:
+                self._lease.start_task(self._finish_lateness(self._late_resignations))
+                self._late_resignations = None
+            self._schedule_delivery()
+        elif lateness.is_excessive() and self._member_id:
+            self._resign_late_shards()
+
+    def _resign_late_shards(self) -> None:
+        """Such renewals keep the session alive, so its shards would stay unserved."""
+        reason = proto.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT
+        resignations = self._resignations.take_deferred() + [
+            Resignation(shard, self._drop_grant(shard).token, reason)
+            for shard in list(self._undelivered)
+        ]
+        for resignation in resignations:
+            resignation.reason = reason
+            self._resignations.send(resignation)
+        if self._late_resignations is None:
+            self._late_resignations = []
+            self._overdue_count += 1
+        self._late_resignations += resignations
+
+    async def _finish_lateness(self, resignations: list[Resignation]) -> None:
+        for resignation in resignations:
+            await resignation.confirmed.wait()
+        await self._finish_overdue_release()
 
     def _schedule_delivery(self) -> None:
         if not self._is_delivery_scheduled:
@@ -307,40 +353,26 @@ class ShardMembership:
         self._is_delivery_scheduled = False
         if not self._member_id or not self._undelivered:
             return
-        if self._lease.find_loss_reason() is LossReason.DEADLINE_PASSED:
-            self._decline_timer = self._decline_timer or asyncio.get_running_loop().call_later(
-                self._lease.ttl, self._decline_undelivered_grants
-            )
+        if self._lease.is_late() and not self._leave_requested.is_set():
             return
-        if self._decline_timer is not None:
-            self._decline_timer.cancel()
-            self._decline_timer = None
         for shard, grant in list(islice(self._undelivered.items(), _GRANTS_PER_ITERATION)):
             if grant.token <= self._token_floor:
                 self._drop_grant(shard)
             elif grant.release_requested or self._leave_requested.is_set():
-                self._decline_grant(shard, proto.SHARD_RESIGN_REASON_UNSPECIFIED)
+                self._decline_grant(shard)
             else:
                 del self._undelivered[shard]
                 self._start_holder(shard, FencingToken(grant.election, grant.token))
         self._schedule_delivery()
-
-    def _decline_undelivered_grants(self) -> None:
-        """Renewals that are acknowledged too late to lead with still keep the grants alive."""
-        self._decline_timer = None
-        for shard in list(self._undelivered):
-            self._decline_grant(shard, proto.SHARD_RESIGN_REASON_ACQUIRE_FAILED)
 
     def _drop_grant(self, shard: int) -> proto.Grant:
         if preparation := self._granted_preparations.pop(shard, None):
             preparation.end()
         return self._undelivered.pop(shard)
 
-    def _decline_grant(self, shard: int, reason: proto.ShardResignReason) -> None:
-        grant = self._drop_grant(shard)
-        self._lease.start_task(
-            self._resign_shard(FencingToken(grant.election, grant.token), reason)
-        )
+    def _decline_grant(self, shard: int) -> None:
+        token = self._drop_grant(shard).token
+        self._resignations.send(Resignation(shard, token, proto.SHARD_RESIGN_REASON_UNSPECIFIED))
 
     def _start_holder(self, shard: int, token: FencingToken) -> None:
         ownership = Leadership(self._lease, token, self._timeout)
@@ -392,19 +424,26 @@ class ShardMembership:
         reason = await stop_task
         is_overdue = reason == proto.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT
         self._overdue_count += is_overdue
-        await self._resign_shard(holder.ownership.fencing_token, reason)
-        holder.ownership._released.set()
+        shard, token = holder.shard, holder.ownership.token
+        resignation = Resignation(shard, token, reason, holder.ownership._released)
+        if (
+            reason == proto.SHARD_RESIGN_REASON_DEADLINE_PASSED
+            and self._lease.is_late()
+            and not self._leave_requested.is_set()
+            and self._requested_tokens.get(shard) != token
+        ):
+            self._resignations.defer(resignation)
+        else:
+            self._resignations.send(resignation)
         if is_overdue:
+            await resignation.confirmed.wait()
             await asyncio.wait([holder.finished])
-            self._overdue_count -= 1
-            if not self._overdue_count and not self._leave_requested.is_set():
-                request = proto.ClearStuckMemberRequest(
-                    shard_set=self._request.shard_set, session=self._lease.reference
-                )
-                await self._lease.release_grants(proto.Command(clear_stuck_member=request))
+            await self._finish_overdue_release()
 
-    async def _resign_shard(self, token: FencingToken, reason: proto.ShardResignReason) -> None:
-        request = proto.ResignRequest(
-            election=token.election, session=self._lease.reference, token=token.token, reason=reason
-        )
-        await self._lease.release_grants(proto.Command(resign=request))
+    async def _finish_overdue_release(self) -> None:
+        self._overdue_count -= 1
+        if not self._overdue_count and not self._leave_requested.is_set():
+            request = proto.ClearStuckMemberRequest(
+                shard_set=self._request.shard_set, session=self._lease.reference
+            )
+            await self._lease.release_grants(proto.Command(clear_stuck_member=request))

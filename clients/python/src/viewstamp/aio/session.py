@@ -233,6 +233,7 @@ class Session:
 
     def _dispatch_grants(self, response: proto.Response, is_first: bool) -> None:
         self._refusal_count = 0
+        self._lease.accepts_resign_shards = response.watch_grants.accepts_resign_shards
         if self._grant_stream is not None:
             request = self._grant_stream.request.watch_grants
             request.resume_revision = response.watch_grants.resume_revision

@@ -15,6 +15,7 @@ import io.viewstamp.testkit.conformance.fixture.CaseContext;
 import io.viewstamp.testkit.conformance.fixture.Invocation;
 import io.viewstamp.testkit.conformance.fixture.RecordingClient;
 import io.viewstamp.testkit.conformance.fixture.RemoteWorker;
+import io.viewstamp.testkit.conformance.fixture.Resignations;
 import io.viewstamp.testkit.conformance.proxy.Interceptor;
 import io.viewstamp.testkit.conformance.proxy.ProxiedConnection;
 import java.time.Duration;
@@ -131,7 +132,8 @@ final class PreparationCases {
         client.getProxy().setInterceptor(new Interceptor() {
             @Override
             public void onRequest(ProxiedConnection connection, Request request) {
-                if (request.getWrite().getCommand().getResign().getReason() == SHARD_RESIGN_REASON_ACQUIRE_FAILED) {
+                if (Resignations.listReasons(request.getWrite().getCommand())
+                        .contains(SHARD_RESIGN_REASON_ACQUIRE_FAILED)) {
                     resignationNanos.complete(System.nanoTime());
                 }
                 connection.sendToNode(request);
