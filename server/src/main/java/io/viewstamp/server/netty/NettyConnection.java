@@ -42,6 +42,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** The plaintext since the last {@link #channelReadComplete}. */
     private int readBytes;
 
+    private long lastReadWindowNumber;
     private boolean opened;
     private boolean closed;
     private String closeDetail = "closed by the other end";
@@ -88,19 +89,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 && channel.pipeline().get(SslHandler.class) != null) {
             handler.onPartialFrame();
         }
-        LoopPacer.getCurrent().finishRead(readBytes);
+        if (channel.eventLoop() instanceof PacedEventLoop loop) {
+            lastReadWindowNumber = loop.getPacer().recordRead(lastReadWindowNumber, readBytes);
+        }
         readBytes = 0;
         context.fireChannelReadComplete();
     }
 
     private void decodeFrames(byte[] buffer, int end) {
         int offset = 0;
-        int frameCount = 0;
         while (offset < end && !closed && inputDuringMove == null) {
             offset = decoder.decodeNext(buffer, offset, end);
-            frameCount++;
         }
-        LoopPacer.getCurrent().addInput(frameCount, end);
         if (inputDuringMove != null) {
             int keptBytes = inputDuringMove.length;
             inputDuringMove = Arrays.copyOf(inputDuringMove, keptBytes + end - offset);

@@ -27,6 +27,9 @@ record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
+        if (delayNanos <= 0 && executor instanceof PacedEventLoop paced && paced.inEventLoop()) {
+            paced.getPacer().skipNextSleep();
+        }
         try {
             var _ = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException e) {
@@ -37,12 +40,16 @@ record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
     @Override
     public void executeAfterIteration(Runnable task) {
         try {
-            executor.executeAfterEventLoopIteration(() -> {
-                task.run();
-                LoopPacer.getCurrent().finishIteration();
-            });
+            executor.executeAfterEventLoopIteration(task);
         } catch (RejectedExecutionException e) {
             rethrowUnlessShuttingDown(e);
+        }
+    }
+
+    @Override
+    public void suspendPacing() {
+        if (executor instanceof PacedEventLoop paced) {
+            paced.getPacer().suspend(System.nanoTime());
         }
     }
 

@@ -64,7 +64,7 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
         IoHandlerFactory ioHandler = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         acceptorGroup = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(nodeName + "-accept"), ioHandler);
         controlGroup = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(nodeName + "-control"), ioHandler);
-        replicaGroup = new MultiThreadIoEventLoopGroup(
+        replicaGroup = PacedEventLoop.createGroup(
                 replicaLoopCount, new DefaultThreadFactory(nodeName + "-replica"), ioHandler);
         blockingExecutor = createExecutor("blocking", replicaLoopCount + 1);
         network = new NettyNetwork(

@@ -16,4 +16,7 @@ public interface EventLoop extends Executor {
     default void executeAfterIteration(Runnable task) {
         execute(task);
     }
+
+    /** Makes a loop that spaces its iterations handle input at once for a short time. Called on this loop only. */
+    default void suspendPacing() {}
 }

@@ -11,12 +11,12 @@ import java.util.concurrent.TimeUnit;
  * See journal/decisions/renewal-batches.md.
  */
 final class DelayedFlushes {
-    /** A forwarded renewal crosses four links, and must stay below the 40 ms after which a client probes its member. */
+    /** A forwarded renewal crosses four links, and should stay below the 40 ms after which TCP sends a bare acknowledgement. */
     static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private final Loop loop;
     private final SharedUseDetector groups;
-    private final List<FramedChannel> channels = new ArrayList<>();
+    private final List<LinkFlusher.Output> outputs = new ArrayList<>();
 
     DelayedFlushes(Loop loop) {
         this.loop = loop;
@@ -32,15 +32,15 @@ final class DelayedFlushes {
         return groups.isShared(nowNanos);
     }
 
-    void addChannel(FramedChannel channel) {
-        if (channels.isEmpty()) {
-            loop.schedule(INTERVAL_NANOS, this::flushChannels);
+    void addOutput(LinkFlusher.Output output) {
+        if (outputs.isEmpty()) {
+            loop.schedule(INTERVAL_NANOS, this::flushOutputs);
         }
-        channels.add(channel);
+        outputs.add(output);
     }
 
-    private void flushChannels() {
-        channels.forEach(FramedChannel::flushDelayedFrames);
-        channels.clear();
+    private void flushOutputs() {
+        outputs.forEach(LinkFlusher.Output::requestWrite);
+        outputs.clear();
     }
 }

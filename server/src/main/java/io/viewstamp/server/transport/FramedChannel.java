@@ -98,24 +98,17 @@ public final class FramedChannel implements ConnectionHandler {
         }
     }
 
-    /**
-     * Adds a frame to the output without requesting a flush. Returns true if the caller must call {@link #flushDelayedFrames}
-     * later, and false if an earlier frame has already ensured a flush.
-     */
-    boolean sendDelayed(byte[] buffer, int offset, int length) {
-        if (closed) {
-            return false;
+    /** Adds a frame to the output. It leaves with the next flush, which the caller must request. */
+    void sendWithoutFlush(byte[] buffer, int offset, int length) {
+        if (!closed) {
+            getConnection().send(buffer, offset, length);
+            hasDelayedFrames = true;
         }
-        getConnection().send(buffer, offset, length);
-        boolean needsFlush = !flushRequested && !hasDelayedFrames;
-        hasDelayedFrames = true;
-        return needsFlush;
     }
 
-    void flushDelayedFrames() {
-        if (hasDelayedFrames) {
-            requestFlush();
-        }
+    /** Returns true if frames would stay in the output after this iteration. */
+    boolean hasUnflushedFrames() {
+        return hasDelayedFrames && !flushRequested && !closed;
     }
 
     /** See {@link Connection#sendShared}. */
@@ -126,7 +119,7 @@ public final class FramedChannel implements ConnectionHandler {
         }
     }
 
-    private void requestFlush() {
+    void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;
             loop.requestFlush(this, listener instanceof PeerLink);

@@ -41,6 +41,7 @@ final class PeerConnections {
     private final ByteBuf encodeBuffer = Unpooled.buffer(ENCODE_BUFFER_BYTES);
     private final ByteBufOutputStream encodeOutput = new ByteBufOutputStream(encodeBuffer);
     private final LinkProber prober;
+    private final LinkFlusher flusher;
     private final DelayedFlushes delayedFlushes;
     private boolean sweepScheduled;
 
@@ -48,11 +49,16 @@ final class PeerConnections {
         this.transport = transport;
         this.loop = loop;
         this.prober = new LinkProber(transport, loop);
+        this.flusher = new LinkFlusher(loop);
         this.delayedFlushes = new DelayedFlushes(loop);
     }
 
     LinkProber getProber() {
         return prober;
+    }
+
+    LinkFlusher getFlusher() {
+        return flusher;
     }
 
     PeerLink getLink(String node, Purpose purpose) {
@@ -115,9 +121,22 @@ final class PeerConnections {
         if (message instanceof RecordNotes || message instanceof RecordNotesOk) {
             sendEncodedFrame(selectRenewalLink(node, message instanceof RecordNotes), groupId, true);
         } else {
-            sendEncodedFrame(
-                    getLink(node, message.isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION), groupId, false);
+            PeerLink link = getLink(node, message.isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION);
+            sendEncodedFrame(link, groupId, false);
+            if (isAwaitedByUnavailableGroup(message)) {
+                link.requestFlush();
+                loop.getEventLoop().suspendPacing();
+            }
         }
+    }
+
+    /** A group serves nothing during the successive round trips of a view change or a recovery. */
+    private static boolean isAwaitedByUnavailableGroup(Message message) {
+        return message instanceof Message.WithIncarnations
+                || message instanceof Message.SuspectPrimary
+                || message instanceof Message.StartViewChange
+                || message instanceof Message.GetNoteSummary
+                || message instanceof Message.NoteSummary;
     }
 
     void sendServingMessage(String node, long groupId, ServingMessage message) {

@@ -51,6 +51,7 @@ final class PeerLink implements ChannelListener {
     private @Nullable Object retryTimer;
 
     private @Nullable FramedChannel channel;
+    private LinkFlusher.@Nullable Output output;
     private long sentFrameCount;
     private long acknowledgedFrameCount;
     private int unacknowledgedSweepCount;
@@ -84,11 +85,11 @@ final class PeerLink implements ChannelListener {
     }
 
     /**
-     * Sends a message of a renewal, which overtakes the queued frames. Leaves the flush to {@code flushes}, unless the link
+     * Sends a message of a renewal, which overtakes the queued frames. Leaves the write to {@code flushes}, unless the link
      * has had no such message for an interval.
      */
     void sendRenewalMessage(long groupId, byte[] buffer, int offset, int length, DelayedFlushes flushes) {
-        if (channel == null || !tryExceedSendBuffer(channel, length)) {
+        if (channel == null || output == null || !tryExceedSendBuffer(channel, length)) {
             send(buffer, offset, length);
             return;
         }
@@ -98,9 +99,16 @@ final class PeerLink implements ChannelListener {
         lastRenewalMessageNanos = nowNanos;
         countSentFrame();
         if (!flushes.mayDelay(groupId, nowNanos) || !isBusy) {
-            channel.send(buffer, offset, length);
-        } else if (channel.sendDelayed(buffer, offset, length)) {
-            flushes.addChannel(channel);
+            output.send(buffer, offset, length);
+        } else if (output.sendWithoutWrite(buffer, offset, length)) {
+            flushes.addOutput(output);
+        }
+    }
+
+    /** Writes the output at the end of this iteration, whatever the rate of the {@link LinkFlusher}. */
+    void requestFlush() {
+        if (channel != null) {
+            channel.requestFlush();
         }
     }
 
@@ -187,6 +195,9 @@ final class PeerLink implements ChannelListener {
         cancelAttempts();
         retryTimer = null;
         channel = accepted;
+        output = purpose == Purpose.REPLICATION || purpose == Purpose.RENEWAL
+                ? transport.getConnections(loop).getFlusher().createOutput(accepted)
+                : null;
         accepted.setListener(this);
         sentFrameCount = 0;
         acknowledgedFrameCount = 0;
@@ -206,7 +217,11 @@ final class PeerLink implements ChannelListener {
 
     private void sendFrame(FramedChannel target, byte[] buffer, int offset, int length) {
         countSentFrame();
-        target.send(buffer, offset, length);
+        if (output == null) {
+            target.send(buffer, offset, length);
+        } else {
+            output.send(buffer, offset, length);
+        }
     }
 
     private void countSentFrame() {

@@ -5,82 +5,108 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LoopPacerTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
     private static final long ITERATION_NANOS = 50_000;
 
     private SchedulerStatistics statistics = SchedulerStatistics.ZERO;
     private final LoopPacer pacer = new LoopPacer(0, () -> statistics);
     private long waitingNanosPerIteration;
-    private int inputBytesPerIteration = 1000;
-    private int connectionCount = 100;
+    private int bytesPerRead = 100;
+    private long[] windowNumbers = new long[10_000];
+    private int nextConnectionIndex;
     private long nowNanos;
 
-    /** Runs iterations for 3 s, and returns the last sleep. */
-    private long runIterations(long framesPerSecond, long iterationNanos) {
+    private long runIteration(long readCount, long runningNanos) {
+        statistics = new SchedulerStatistics(
+                statistics.runningNanos() + runningNanos, statistics.waitingNanos() + waitingNanosPerIteration);
+        for (int read = 0; read < readCount; read++) {
+            int index = nextConnectionIndex++ % windowNumbers.length;
+            windowNumbers[index] = pacer.recordRead(windowNumbers[index], bytesPerRead);
+        }
+        nowNanos += waitingNanosPerIteration + runningNanos;
+        long sleepNanos = pacer.computeSleepNanos(nowNanos);
+        nowNanos += sleepNanos;
+        return sleepNanos;
+    }
+
+    /** Runs iterations for 3 s with reads at a fixed rate, and returns the last sleep. */
+    private long runIterations(long readsPerSecond, long runningNanos) {
         long sleepNanos = 0;
-        for (long endNanos = nowNanos + 3_000_000_000L; nowNanos < endNanos; ) {
-            long nextNanos = nowNanos + sleepNanos + waitingNanosPerIteration + iterationNanos;
-            statistics = new SchedulerStatistics(
-                    statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
-            pacer.addInput(
-                    (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000),
-                    inputBytesPerIteration);
-            pacer.finishRead(inputBytesPerIteration / connectionCount);
-            nowNanos = nextNanos;
-            sleepNanos = pacer.computeSleepNanos(nowNanos);
+        long readCount = nowNanos * readsPerSecond / SECOND_NANOS;
+        for (long endNanos = nowNanos + 3 * SECOND_NANOS; nowNanos < endNanos; ) {
+            long dueCount = nowNanos * readsPerSecond / SECOND_NANOS;
+            sleepNanos = runIteration(dueCount - readCount, runningNanos);
+            readCount = dueCount;
         }
         return sleepNanos;
     }
 
     @Test
-    void sleepsOnlyWhileTheFrameRateIsHigh() {
-        assertThat(runIterations(10_000, ITERATION_NANOS)).isZero();
-        assertThat(runIterations(1_000_000, ITERATION_NANOS)).isBetween(ITERATION_NANOS, 1_000_000L);
-        assertThat(runIterations(10_000, ITERATION_NANOS)).isZero();
+    void sleepsOnlyWhileManyIndependentReadsArrive() {
+        assertThat(runIterations(1_000, ITERATION_NANOS)).isZero();
+        assertThat(runIterations(5_000, ITERATION_NANOS))
+                .isBetween(LoopPacer.MAX_RATE_INTERVAL_NANOS * 9 / 10, LoopPacer.MAX_RATE_INTERVAL_NANOS);
+        assertThat(runIterations(1_000, ITERATION_NANOS)).isZero();
+    }
+
+    @Test
+    void doesNotSleepForAFewBusyConnections() {
+        windowNumbers = new long[24];
+        assertThat(runIterations(1_000_000, ITERATION_NANOS)).isZero();
     }
 
     @Test
     void doesNotSleepAfterLongIterations() {
-        assertThat(runIterations(1_000_000, 2_000_000)).isZero();
+        assertThat(runIterations(50_000, LoopPacer.MAX_RATE_INTERVAL_NANOS)).isZero();
     }
 
     @Test
     void sleepsOnlyWhileABusyLoopWaitsForACore() {
-        waitingNanosPerIteration = 2 * ITERATION_NANOS;
-        assertThat(runIterations(500, ITERATION_NANOS)).isZero();
-        assertThat(runIterations(5_000, ITERATION_NANOS)).isBetween(5_000_000L, 10_000_000L);
+        waitingNanosPerIteration = 1_000_000;
+        assertThat(runIterations(100, ITERATION_NANOS)).isZero();
+        assertThat(runIterations(1_000, ITERATION_NANOS)).isBetween(5_000_000L, 10_000_000L);
         waitingNanosPerIteration = ITERATION_NANOS / 10;
-        assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
+        assertThat(runIterations(1_000, ITERATION_NANOS)).isZero();
+    }
+
+    @Test
+    void takesTheLatencyOfWakeUpsForNoShortageOfCores() {
+        waitingNanosPerIteration = ITERATION_NANOS;
+        assertThat(runIterations(1_000, ITERATION_NANOS)).isLessThan(200_000);
     }
 
     @Test
     void doesNotThrottleCallersThatWaitForEachResponse() {
-        int callerCount = 256;
-        long unpacedNanos = 1_000_000;
-        int iterationCount = 0;
-        while (nowNanos < 10_000_000_000L) {
-            statistics = new SchedulerStatistics(
-                    statistics.runningNanos() + unpacedNanos / 4, statistics.waitingNanos() + unpacedNanos * 3 / 4);
-            pacer.addInput(callerCount, inputBytesPerIteration);
-            nowNanos += unpacedNanos;
-            nowNanos += pacer.computeSleepNanos(nowNanos);
-            iterationCount++;
+        windowNumbers = new long[256];
+        waitingNanosPerIteration = 750_000;
+        while (nowNanos < 10 * SECOND_NANOS) {
+            assertThat(runIteration(windowNumbers.length, 250_000)).isZero();
         }
-        assertThat(nowNanos / iterationCount).isLessThan(5 * unpacedNanos / 2);
     }
 
     @Test
-    void doesNotSleepWhileOneClientFillsEachRead() {
-        waitingNanosPerIteration = 2 * ITERATION_NANOS;
-        inputBytesPerIteration = 64 * 1024;
+    void doesNotSleepAfterAFullRead() {
         assertThat(runIterations(5_000, ITERATION_NANOS)).isPositive();
-        connectionCount = 1;
-        assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
+        bytesPerRead = 64 * 1024;
+        assertThat(runIteration(1, ITERATION_NANOS)).isZero();
+        assertThat(runIteration(0, ITERATION_NANOS)).isPositive();
     }
 
     @Test
-    void doesNotSleepDuringAStateTransfer() {
-        waitingNanosPerIteration = 2 * ITERATION_NANOS;
-        inputBytesPerIteration = 256 * 1024;
-        assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
+    void doesNotSleepBeforeContinuedWork() {
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isPositive();
+        pacer.skipNextSleep();
+        assertThat(runIteration(1, ITERATION_NANOS)).isZero();
+        assertThat(runIteration(1, ITERATION_NANOS)).isPositive();
+    }
+
+    @Test
+    void doesNotSleepDuringASuspension() {
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isPositive();
+        pacer.suspend(nowNanos);
+        for (int iteration = 0; iteration < 100; iteration++) {
+            assertThat(runIteration(1, ITERATION_NANOS)).isZero();
+        }
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isPositive();
     }
 }
