@@ -3,7 +3,6 @@ package io.viewstamp.client;
 import static io.viewstamp.client.ScriptedCluster.SESSION_ID;
 import static io.viewstamp.client.ScriptedCluster.getValue;
 import static io.viewstamp.protocol.Command.BodyCase.CAMPAIGN;
-import static io.viewstamp.protocol.Command.BodyCase.JOIN_SHARD_SET;
 import static io.viewstamp.protocol.Command.BodyCase.RESIGN;
 import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
 import static io.viewstamp.protocol.Request.BodyCase.WATCH_GRANTS;
@@ -16,7 +15,6 @@ import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.protocol.ShardResignReason;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -139,26 +137,6 @@ class GrantDeliveryTest extends ScriptedTest implements ShardListener {
         cluster.takeCommandFromAnyNode(CAMPAIGN).respond(createGrantedResult(12));
 
         assertThat(getValue(campaign).getToken()).isEqualTo(12);
-    }
-
-    @Test
-    void shardThatCannotBeDeliveredForATtlIsDeclined() {
-        CompletableFuture<ShardMembership> joined = session.joinShardSetAsync("s", 4, "worker", this);
-        Exchange grants = establishGrantStream();
-        a.takeCommand(JOIN_SHARD_SET).respondWithRevision(9);
-        cluster.renewsSessions = false;
-        loop.advanceMillis(9000);
-        grants.respond(createGrant("s/0", 10, false));
-        loop.advanceMillis(9000);
-        cluster.renewsSessions = true;
-        loop.advanceMillis(20_000);
-
-        assertThat(cluster.takeCommandFromAnyNode(RESIGN)
-                        .getCommand()
-                        .getResign()
-                        .getReason())
-                .isEqualTo(ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED);
-        assertThat(getValue(joined).getOwnedShards()).isEmpty();
     }
 
     @Test

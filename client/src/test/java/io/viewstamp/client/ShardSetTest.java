@@ -100,10 +100,12 @@ class ShardSetTest extends ScriptedTest implements ShardListener {
         loop.advanceMillis(8100);
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
         assertThat(a.connectCount).isOne();
+        assertThat(a.takeWrites()).isEmpty();
+        a.takeAll(Request.BodyCase.RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));
+        grants.respond(createGrant("s/2", 10, false));
+        assertThat(calls).containsExactly("acquired 2 10", "released 2");
         a.takeCommand(RESIGN).respondWithRevision(11);
         grants.respond(createGrant("s/2", 11, false));
-        assertThat(calls).containsExactly("acquired 2 10", "released 2");
-        a.takeAll(Request.BodyCase.RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));
         assertThat(calls).containsExactly("acquired 2 10", "released 2", "acquired 2 11");
     }
 

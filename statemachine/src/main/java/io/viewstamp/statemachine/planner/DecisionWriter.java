@@ -36,7 +36,7 @@ final class DecisionWriter {
         RELEASE
     }
 
-    private final MoveLimit limit = new MoveLimit();
+    final MoveLimit limit = new MoveLimit();
     private final Placement placement;
     private final ReleasePacer pacer = new ReleasePacer();
 
@@ -51,7 +51,7 @@ final class DecisionWriter {
     }
 
     void updateSettings(ShardSetSettings settings) {
-        limit.setMaxMoves(settings.getMaxMoves(), placement.changedIndexes);
+        limit.setMaxMoves(settings.getMaxMoves());
         int standbyCount = settings.getStandbyCount();
         if (standbyCount != (standbys == null ? 0 : standbys.standbyCount)) {
             standbys = standbyCount == 0 ? null : new Standbys(placement, standbyCount);
@@ -141,7 +141,7 @@ final class DecisionWriter {
         standbys.markDueShards(nowMillis);
         for (int count = 0; count < maxReviewCount && decisions.size() < maxCount; count++) {
             // The view of a completed move starts the next call.
-            if (limit.getFreeCount() == 0) {
+            if (limit.getFreeCount(true) == 0) {
                 return SetPlanner.NEVER;
             }
             PlannedShard shard = standbys.pollDueShard();
@@ -209,14 +209,5 @@ final class DecisionWriter {
         }
         limit.countMoves(shard);
         countStandbys(shard);
-    }
-
-    boolean canAdmitWaitingShard() {
-        return limit.canAdmitWaitingShard();
-    }
-
-    /** Marks as many waiting shards as changed as the limit has capacity for. */
-    void admitWaitingShards() {
-        limit.admitWaitingShards(placement.changedIndexes);
     }
 }

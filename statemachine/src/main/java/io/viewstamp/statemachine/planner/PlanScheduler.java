@@ -42,6 +42,11 @@ public final class PlanScheduler implements ShardSetObserver {
 
     private static final int MAX_READ_SHARDS_PER_ROUND = 8192;
 
+    /** A few clients on slow links can keep renewals late for ever, so a pause of moves ends after this time. */
+    static final long MAX_PAUSE_MILLIS = 60_000;
+
+    private static final long MIN_MILLIS_BETWEEN_PAUSES = 1000;
+
     /** A planned entry, with the planner of each of its sets. */
     private record PendingPlan(ShardPlan plan, List<SetPlanner> planners, int decisionCount) {}
 
@@ -69,6 +74,7 @@ public final class PlanScheduler implements ShardSetObserver {
     /** The plan that a full log has rejected. No other is made until it is logged. */
     private @Nullable PendingPlan rejectedPlan;
 
+    private long pauseStartMillis = SetPlanner.NEVER;
     private int pendingDecisionCount;
     private boolean isStarted;
     private boolean isRoundScheduled;
@@ -311,10 +317,11 @@ public final class PlanScheduler implements ShardSetObserver {
         ShardPlan.Builder plan = ShardPlan.newBuilder();
         List<SetPlanner> planners = new ArrayList<>();
         int initialCount = pendingDecisionCount;
+        boolean pausesMoves = updatePause(nowMillis);
         for (int setCount = dueSets.size(); setCount > 0 && pendingDecisionCount < MAX_PENDING_DECISIONS; setCount--) {
             SetFollower follower = dueSets.removeFirst();
             List<ShardDecision> decisions =
-                    follower.planner.plan(nowMillis, MAX_PENDING_DECISIONS - pendingDecisionCount);
+                    follower.planner.plan(nowMillis, MAX_PENDING_DECISIONS - pendingDecisionCount, pausesMoves);
             if (!decisions.isEmpty() || follower.planner.loads.hasReviewedLoads() != follower.hasLoggedLoads) {
                 follower.hasLoggedLoads = follower.planner.loads.hasReviewedLoads();
                 plan.addShardSets(ShardSetPlan.newBuilder()
@@ -338,6 +345,19 @@ public final class PlanScheduler implements ShardSetObserver {
         if (!planners.isEmpty()) {
             submitPlan(new PendingPlan(plan.build(), planners, pendingDecisionCount - initialCount));
         }
+    }
+
+    /** Returns true while moves would add to a backlog in which renewals wait. */
+    private boolean updatePause(long nowMillis) {
+        if (!context.mayRenewalsBeWaiting()) {
+            pauseStartMillis = SetPlanner.NEVER;
+            return false;
+        }
+        if (pauseStartMillis == SetPlanner.NEVER
+                || nowMillis - pauseStartMillis >= MAX_PAUSE_MILLIS + MIN_MILLIS_BETWEEN_PAUSES) {
+            pauseStartMillis = nowMillis;
+        }
+        return nowMillis - pauseStartMillis < MAX_PAUSE_MILLIS;
     }
 
     private void submitPlan(PendingPlan pending) {

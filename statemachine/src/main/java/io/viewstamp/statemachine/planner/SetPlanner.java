@@ -17,9 +17,7 @@ import java.util.TreeSet;
 final class SetPlanner {
     static final long NEVER = Long.MAX_VALUE;
 
-    /** Also bounds the burst of resignations, in which each released shard waits for those before it. */
-    static final int MAX_MOVES_PER_INTERVAL = 1024;
-
+    /** The moves of an interval share one entry, and those of one owner one resignation. */
     private static final long MOVE_INTERVAL_MILLIS = 20;
 
     /** Bounds the time for which one call occupies the event loop. */
@@ -184,9 +182,14 @@ final class SetPlanner {
         }
     }
 
-    /** Returns at most {@code maxCount} decisions, which the caller must log in order. */
-    List<ShardDecision> plan(long nowMillis, int maxCount) {
+    /**
+     * Returns at most {@code maxCount} decisions, which the caller must log in order.
+     *
+     * @param pausesMoves no shard is to leave an owner that can keep it, and no standby is to be built
+     */
+    List<ShardDecision> plan(long nowMillis, int maxCount, boolean pausesMoves) {
         nextPlanMillis = nowMillis;
+        writer.limit.startRound(nowMillis, pausesMoves);
         if (!placement.order.tryUpdateRanks(MAX_RANKS_PER_CALL) || !tryReviewChanges()) {
             return List.of();
         }
@@ -203,7 +206,7 @@ final class SetPlanner {
                 nextPlanMillis = balanceCounts(nowMillis);
             }
         }
-        writer.admitWaitingShards();
+        writer.limit.admitWaitingShards(placement.changedIndexes);
         BitSet changedIndexes = placement.changedIndexes;
         for (int index = changedIndexes.nextSetBit(0);
                 index >= 0 && decisions.size() < maxCount;
@@ -215,7 +218,7 @@ final class SetPlanner {
                 writer.addDecision(shard, decisions);
             }
         }
-        if (!changedIndexes.isEmpty() || writer.canAdmitWaitingShard()) {
+        if (!changedIndexes.isEmpty() || writer.limit.canAdmitWaitingShard()) {
             nextPlanMillis = nowMillis;
             return decisions;
         }
@@ -224,6 +227,7 @@ final class SetPlanner {
             nextPlanMillis = Math.min(
                     nextPlanMillis, writer.addStandbys(nowMillis, rollout.hasMixedVersions(), maxCount, decisions));
         }
+        nextPlanMillis = Math.min(nextPlanMillis, writer.limit.getNextChangeMillis(nowMillis));
         return decisions;
     }
 
@@ -265,8 +269,12 @@ final class SetPlanner {
         if (nowMillis < nextMoveMillis) {
             return nextMoveMillis;
         }
-        boolean areLoadsBalanced = loads.tryFinishMoves(MAX_MOVES_PER_INTERVAL, nowMillis);
-        for (int stepCount = 0; areLoadsBalanced && stepCount < MAX_MOVES_PER_INTERVAL; stepCount++) {
+        int maxMoveCount = writer.limit.getBalancingCount();
+        if (maxMoveCount == 0) {
+            return waitEndMillis;
+        }
+        boolean areLoadsBalanced = loads.tryFinishMoves(maxMoveCount, nowMillis);
+        for (int stepCount = 0; areLoadsBalanced && stepCount < maxMoveCount; stepCount++) {
             if (!balancer.tryImprove()) {
                 if (newWorkers.isEmpty()) {
                     return waitEndMillis;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The assignment from feature level 4 on. It never chooses a worker: it stores the planner's decisions and the
  * operators' requests, and reports every change to the {@link ShardSetObserver}. Each release request and each grant
- * requires a decision.
+ * to another member requires a decision.
  */
 final class DecidedAssignment extends ShardAssignment {
     /** The moves without a pin, by shard index. */
@@ -159,7 +159,7 @@ final class DecidedAssignment extends ShardAssignment {
         markShard(shard);
     }
 
-    private void setSuccessor(Shard shard, long memberId) {
+    void setSuccessor(Shard shard, long memberId) {
         shard.successorId = memberId;
         if (shard.assignee != null && memberId != 0) {
             shard.assignee.awaitedShards.add(shard.index);

@@ -167,6 +167,10 @@ final class ShardHandoffs {
                 && owner.worker != null;
         boolean hasFailed = reason == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
                 || (isUnexplained && shard.getPhase() == ShardState.Phase.REGRANTED);
+        boolean asksForNewToken = reason == ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED
+                && isSettled(shard)
+                && !owner.isStuck()
+                && table.hasFeatureLevel(FeatureLevel.BATCHED_RESIGNATIONS);
         if (election.isReleaseRequested) {
             recordRelease(owner);
         }
@@ -189,6 +193,9 @@ final class ShardHandoffs {
             reassignResignedShard(shard, owner, hasFailed, reason == ShardResignReason.SHARD_RESIGN_REASON_DECLINED);
         } else if (reason != null && owner.ownedShardCount == 0) {
             shardSet.takeovers.completeTakeover(owner);
+        }
+        if (asksForNewToken) {
+            ((DecidedAssignment) shardSet.assignment).setSuccessor(shard, owner.settings.getId());
         }
     }
 

@@ -67,7 +67,8 @@ class SetPlannerTest {
     private static SetPlanner createPlanner(int shardCount, int workerCount) {
         SetPlanner planner = restorePlanner(shardCount, workerCount);
         do {
-            assertThat(planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS)).isEmpty();
+            assertThat(planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS, false))
+                    .isEmpty();
         } while (planner.getNextPlanMillis() != SetPlanner.NEVER);
         return planner;
     }
@@ -77,7 +78,7 @@ class SetPlannerTest {
         for (int index = id - 1; index < shardCount; index += workerCount) {
             planner.updateShard(index, createShard(id, false), 0);
         }
-        return planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS);
+        return planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS, false);
     }
 
     @Test
@@ -104,7 +105,7 @@ class SetPlannerTest {
             planner.restoreWorker(createWorker(id, true), 0);
         }
         int emptyPlanCount = 0;
-        while (planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS).isEmpty()) {
+        while (planner.plan(0, PlanScheduler.MAX_PENDING_DECISIONS, false).isEmpty()) {
             assertThat(planner.getNextPlanMillis()).isZero();
             emptyPlanCount++;
         }

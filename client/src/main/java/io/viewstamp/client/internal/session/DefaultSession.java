@@ -64,6 +64,7 @@ public final class DefaultSession implements Session {
     private final Map<String, Candidacy> candidacies = new LinkedHashMap<>();
 
     private final SessionShards shards;
+    private final RenewalLateness lateness;
 
     /** Each grant of an election or a shard adds itself, and stays until it has expired or its callbacks have returned. */
     private final Set<DefaultLeadership> grants = new LinkedHashSet<>();
@@ -89,6 +90,7 @@ public final class DefaultSession implements Session {
     /** The highest revision at which a resignation of a candidacy was acknowledged. */
     private long resignedRevision;
 
+    private boolean acceptsResignShards;
     private boolean closeSent;
     private boolean isOffline;
     private volatile boolean hasEnded;
@@ -107,6 +109,7 @@ public final class DefaultSession implements Session {
                 ttlNanos - (long) (ttlNanos * context.getRuntime().getSettings().driftMarginFraction());
         this.deadlineNanos = firstSendNanos + validityNanos;
         this.endedFuture = context.createEventFuture();
+        this.lateness = new RenewalLateness(ttlNanos);
         this.shards = keeper.createShards(this);
     }
 
@@ -244,6 +247,20 @@ public final class DefaultSession implements Session {
         return findLossReason(context.getNowNanos()) == null;
     }
 
+    /** Returns true from the time at which the deadline passes until a renewal is timely. */
+    public boolean isLate() {
+        return lateness.awaitsTimelyRenewal() || context.getNowNanos() >= deadlineNanos;
+    }
+
+    /** Returns true if the session has been late for so long that other workers must get its shards. */
+    public boolean exceedsLatenessLimit() {
+        return lateness.exceedsLimit();
+    }
+
+    public boolean acceptsResignShards() {
+        return acceptsResignShards;
+    }
+
     public Failure createEndedFailure() {
         return Failures.create(FailureCode.SESSION_NOT_FOUND, "session " + getId() + " has ended");
     }
@@ -276,9 +293,13 @@ public final class DefaultSession implements Session {
         // A deadline that passed unnoticed, as in a pause of the process, still ends its leaderships.
         boolean wasValid = checkDeadline(context.getNowNanos());
         deadlineNanos = Math.max(deadlineNanos, firstSendNanos + validityNanos);
+        boolean wasLate = !wasValid || lateness.awaitsTimelyRenewal();
+        lateness.recordAcknowledgement(wasValid, deadlineNanos, context.getNowNanos());
         if (!wasValid) {
             List.copyOf(candidacies.values()).forEach(Candidacy::deliverGrant);
-            shards.deliverGrants();
+        }
+        if (wasLate) {
+            shards.onRenewedAfterDeadline();
         }
         if (shards.hasMemberships() || candidacies.values().stream().anyMatch(Candidacy::isWaiting)) {
             grantStream.reopenIfIdle(context.getNowNanos());
@@ -397,7 +418,7 @@ public final class DefaultSession implements Session {
         hasEnded = true;
         stopLeading(reason);
         expireGrants(Objects.requireNonNull(stopReason.get()));
-        shards.endPreparations();
+        shards.onSessionEnded();
         stopRenewing();
         ended.fire(
                 failure == null || isSessionGone(failure)
@@ -443,6 +464,7 @@ public final class DefaultSession implements Session {
     }
 
     public void dispatchUpdate(GrantsUpdate update) {
+        acceptsResignShards |= update.getAcceptsResignShards();
         update.getReplacedMembershipsList().forEach(shards::onReplaced);
         update.getGrantsList().forEach(this::dispatchGrant);
         shards.updatePreparations(update);

@@ -28,7 +28,7 @@ public interface SessionShards {
     /** Applies the preparations of {@code update}, after its grants. */
     void updatePreparations(GrantsUpdate update);
 
-    void endPreparations();
+    void onSessionEnded();
 
     /** True if a close would wait for the release of a shard. */
     boolean hasRunningGrants();
@@ -38,8 +38,8 @@ public interface SessionShards {
     /** Reports that the session resigned from the plain election {@code election} at {@code revision}. */
     public void onElectionResigned(String election, long revision);
 
-    /** Starts work on the grants that arrived while the session's deadline had passed. */
-    public void deliverGrants();
+    /** Reports each acknowledgement from a passed deadline up to and including the first timely one. */
+    void onRenewedAfterDeadline();
 
     public void startLeave();
 

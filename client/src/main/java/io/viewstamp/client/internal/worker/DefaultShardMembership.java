@@ -1,6 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
@@ -11,6 +10,7 @@ import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.internal.worker.ShardResignations.Resignation;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -21,7 +21,6 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PreparationList;
-import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardResignReason;
 import java.time.Duration;
@@ -66,7 +65,7 @@ final class DefaultShardMembership implements ShardMembership {
     /** The latest of those for each shard. Read by any thread. */
     private final NavigableMap<Integer, ShardHolder> holders = new ConcurrentSkipListMap<>();
 
-    /** Tokens that arrived while the session's deadline had passed, by shard. */
+    /** Tokens that arrived while the session was late, by shard. */
     private final NavigableMap<Integer, Long> undeliveredTokens = new TreeMap<>();
 
     private final Map<Integer, Long> highestTokens = new HashMap<>();
@@ -74,8 +73,7 @@ final class DefaultShardMembership implements ShardMembership {
     /** By index, the revision at which the session resigned from the plain election with that shard's name. */
     private final Map<Integer, Long> resignedRevisions = new HashMap<>(0);
 
-    /** Fires when a token has been undelivered for one TTL. */
-    private final DeadlineTimer deliveryTimer;
+    private final ShardResignations resignations;
 
     /** Grants up to this revision belong to an earlier membership or candidacy of the session. */
     private long tokenFloor;
@@ -92,8 +90,11 @@ final class DefaultShardMembership implements ShardMembership {
     /** Null until the set is told to grant this member nothing more; fires when it has confirmed that. */
     private @Nullable Signal grantsStopped;
 
-    /** Grants that were given up at the release timeout, and whose callback has not returned. */
-    private final Set<ShardHolder> overdueHolders = new LinkedHashSet<>(0);
+    /** The causes for which the set has been told to grant this member nothing, and that have not ended. */
+    private int stuckCauseCount;
+
+    /** Fires at the next timely renewal. Null unless shards have been given up for lateness. */
+    private @Nullable Signal timelyRenewal;
 
     /** Null without an instance id. */
     private @Nullable ProcessRecord process;
@@ -128,7 +129,7 @@ final class DefaultShardMembership implements ShardMembership {
         this.listener = listener;
         this.setId = new ShardRegistry.SetId(session.getNamespace().getChannel().getName(), shardSet);
         this.options = options;
-        this.deliveryTimer = new DeadlineTimer(session.getContext().getRuntime(), this::declineUndeliveredShards);
+        this.resignations = new ShardResignations(session, shardSet);
         this.leaveTimeout = options.getLeaveTimeout()
                 .orElse(Duration.ofMillis(join.getPrepares() ? Limits.DEFAULT_LEAVE_TIMEOUT_MILLIS : 0));
         this.leaveTimer =
@@ -263,15 +264,20 @@ final class DefaultShardMembership implements ShardMembership {
         holders.remove(holder.getShard(), holder);
         runningHolders.remove(holder);
         ShardResignReason reason = holder.getResignReason();
+        Resignation resignation =
+                new Resignation(holder.getShard(), holder.getOwnership().getToken(), reason, released);
         if (leaving && grantsStopped == null) {
             left.addListener(released::fire);
+        } else if (reason == ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED
+                && !holder.isReleaseRequested()
+                && !leaving
+                && session.isLate()) {
+            resignations.defer(resignation);
         } else {
-            resignShard(holder.getOwnership().getFencingToken(), reason, released);
+            resignations.send(resignation);
         }
         if (reason == ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
-            overdueHolders.add(holder);
-            Signal.allOf(List.of(released, holder.getFinished()))
-                    .addListener(failure -> onOverdueCallbackReturned(holder));
+            clearStuckMemberAfter(released, holder.getFinished());
         }
         continueLeave();
     }
@@ -283,7 +289,9 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     boolean hasGrant(int shard) {
-        return holders.containsKey(shard) || (!leaving && undeliveredTokens.containsKey(shard));
+        return holders.containsKey(shard)
+                || resignations.isDeferred(shard)
+                || (!leaving && undeliveredTokens.containsKey(shard));
     }
 
     void onElectionResigned(int shard, long revision) {
@@ -370,42 +378,62 @@ final class DefaultShardMembership implements ShardMembership {
             // The earlier grant has ended, so this is no handoff.
             holder.getOwnership().expireGrant(LossReason.DEADLINE_PASSED);
         } else if (holder != null && grant.getReleaseRequested()) {
-            holder.getOwnership().endLeadership(LossReason.RELEASE_REQUESTED);
+            holder.requestRelease();
         }
-        if (grant.getReleaseRequested() && undeliveredTokens.remove(shard) != null) {
-            resignShard(
-                    new FencingToken(grant.getElection(), token),
-                    ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED,
-                    new Signal());
+        if (grant.getReleaseRequested()) {
+            resignations.sendDeferred(shard);
+            if (undeliveredTokens.remove(shard) != null) {
+                resignations.send(
+                        new Resignation(shard, token, ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED, new Signal()));
+            }
         }
         deliverGrants();
     }
 
-    void deliverGrants() {
+    void onRenewedAfterDeadline() {
+        if (session.exceedsLatenessLimit()) {
+            giveUpUnservedShards();
+        } else if (!session.isLate()) {
+            sendDeferredResignations();
+            deliverGrants();
+            Signal renewal = timelyRenewal;
+            timelyRenewal = null;
+            if (renewal != null) {
+                renewal.fire(null);
+            }
+        }
+    }
+
+    void onSessionEnded() {
+        preparations.endPreparations();
+        sendDeferredResignations();
+    }
+
+    private void sendDeferredResignations() {
+        resignations.sendAllDeferred(ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED);
+    }
+
+    private void deliverGrants() {
         // Only the join's result shows whether the node has understood the options.
         boolean isAccepted = isMember || !ShardJoins.hasBindingOptions(join);
-        while (isAccepted && !undeliveredTokens.isEmpty() && !leaving && session.canLead()) {
+        while (isAccepted && !undeliveredTokens.isEmpty() && !leaving && session.isOpen() && !session.isLate()) {
             Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
             ShardHolder holder = new ShardHolder(this, grant.getKey(), grant.getValue());
             holders.put(grant.getKey(), holder);
             runningHolders.add(holder);
             holder.startWork();
         }
-        if (undeliveredTokens.isEmpty()) {
-            deliveryTimer.cancel();
-        } else {
-            deliveryTimer.wakeAt(session.getContext().getNowNanos() + session.getTtlNanos());
-        }
     }
 
-    /** Renewals that are acknowledged too late to lead with still keep the session, and its grants, alive. */
-    private void declineUndeliveredShards() {
-        while (!undeliveredTokens.isEmpty()) {
-            Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
-            resignShard(
-                    FencingToken.forShard(shardSet, grant.getKey(), grant.getValue()),
-                    ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED,
-                    new Signal());
+    /** Renewals that are acknowledged too late to serve with still keep the session, and its grants, alive. */
+    private void giveUpUnservedShards() {
+        ShardResignReason reason = ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
+        undeliveredTokens.forEach(
+                (shard, token) -> resignations.defer(new Resignation(shard, token, reason, new Signal())));
+        undeliveredTokens.clear();
+        if (resignations.hasDeferred()) {
+            timelyRenewal = Objects.requireNonNullElseGet(timelyRenewal, Signal::new);
+            clearStuckMemberAfter(resignations.sendAllDeferred(reason), timelyRenewal);
         }
     }
 
@@ -516,18 +544,13 @@ final class DefaultShardMembership implements ShardMembership {
         idle.addListener(failure -> session.getContext().createSerialExecutor().execute(listener::onReplaced));
     }
 
-    private void resignShard(FencingToken token, ShardResignReason reason, Signal released) {
-        ResignRequest.Builder request = ResignRequest.newBuilder()
-                .setElection(token.election())
-                .setSession(session.getReference())
-                .setToken(token.token())
-                .setReason(reason);
-        session.releaseGrants(Command.newBuilder().setResign(request).build(), revision -> {}, released);
+    private void clearStuckMemberAfter(Signal resigned, Signal causeEnded) {
+        stuckCauseCount++;
+        Signal.allOf(List.of(resigned, causeEnded)).addListener(failure -> onStuckCauseEnded());
     }
 
-    private void onOverdueCallbackReturned(ShardHolder holder) {
-        overdueHolders.remove(holder);
-        if (overdueHolders.isEmpty() && info != null && !leaving) {
+    private void onStuckCauseEnded() {
+        if (--stuckCauseCount == 0 && info != null && !leaving) {
             ClearStuckMemberRequest.Builder request =
                     ClearStuckMemberRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
             // A refusal leaves the member without new shards, which is safe and visible in the set's status.
@@ -561,6 +584,7 @@ final class DefaultShardMembership implements ShardMembership {
             session.releaseGrants(
                     Command.newBuilder().setStartLeavingShardSet(request).build(), revision -> {}, grantsStopped);
         }
+        sendDeferredResignations();
         if (runningHolders.isEmpty()) {
             leaveSent = true;
             awaitsSuccessors = false;

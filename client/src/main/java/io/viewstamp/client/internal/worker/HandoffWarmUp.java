@@ -53,6 +53,7 @@ final class HandoffWarmUp implements ShardListener {
     /** Encodes and parses {@code update} first, which loads that code too. */
     private static void dispatchUpdate(DefaultSession session, GrantsUpdate.Builder update) {
         try {
+            update.setAcceptsResignShards(true);
             session.dispatchUpdate(GrantsUpdate.parseFrom(update.build().toByteString()));
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("cannot parse update=" + update, e);

@@ -73,6 +73,7 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     private long queuedNanos;
 
     private boolean isReleasing;
+    private boolean isReleaseRequested;
 
     /** Completes when the handler of {@code runWorker} has returned. Null without one. */
     private volatile @Nullable CompletableFuture<Void> handlerReturned;
@@ -138,6 +139,15 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     /** Fires when the release is next found to be blocked by a hung callback, which keeps this grant. */
     Signal getHangDetected() {
         return hangDetected;
+    }
+
+    void requestRelease() {
+        isReleaseRequested = true;
+        ownership.endLeadership(LossReason.RELEASE_REQUESTED);
+    }
+
+    boolean isReleaseRequested() {
+        return isReleaseRequested;
     }
 
     ShardResignReason getResignReason() {

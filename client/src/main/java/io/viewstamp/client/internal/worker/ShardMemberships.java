@@ -100,8 +100,8 @@ public final class ShardMemberships implements SessionShards {
     }
 
     @Override
-    public void endPreparations() {
-        memberships.values().forEach(membership -> membership.getPreparations().endPreparations());
+    public void onSessionEnded() {
+        List.copyOf(memberships.values()).forEach(DefaultShardMembership::onSessionEnded);
     }
 
     @Override
@@ -126,8 +126,8 @@ public final class ShardMemberships implements SessionShards {
     }
 
     @Override
-    public void deliverGrants() {
-        memberships.values().forEach(DefaultShardMembership::deliverGrants);
+    public void onRenewedAfterDeadline() {
+        List.copyOf(memberships.values()).forEach(DefaultShardMembership::onRenewedAfterDeadline);
     }
 
     @Override

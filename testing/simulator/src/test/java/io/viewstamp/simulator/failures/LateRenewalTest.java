@@ -63,7 +63,6 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
     }
 
     @Test
-    @ExpectedFailure("Each lost grant costs a resignation and a new grant, which make further renewals late")
     void lossesEndSoonAfterAPauseOfAllNodes() {
         runOnClusters(this::checkPause);
     }
@@ -85,8 +84,6 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
     }
 
     @Test
-    @ExpectedFailure(
-            "The planner starts handoffs without regard to those in flight, and their resignations delay renewals")
     void scaleOutCostsNoGrant() {
         runOnClusters(this::checkScaleOut);
     }
@@ -103,7 +100,6 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
     }
 
     @Test
-    @ExpectedFailure("The client reports a grant that arrives while its renewals are late as a failed acquisition")
     void workerWhoseRenewalsAreLateDoesNotBackOff() {
         runOnClusters(this::checkLateAcknowledgements);
     }
