@@ -150,6 +150,7 @@ class LateWorkerTest extends ScriptedTest implements ShardListener {
 
     @Test
     void grantWaitsForATimelyRenewalAndIsNoFailure() {
+        sendGrants(TOKEN, false);
         passDeadline();
         sendGrants(TOKEN, false, 0);
         loop.advanceMillis(3 * TTL_MILLIS);

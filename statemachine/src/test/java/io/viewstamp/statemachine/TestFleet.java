@@ -19,9 +19,11 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PreparationList;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.ReportExitRequest;
 import io.viewstamp.protocol.ReportPreparationsRequest;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResignShardsRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionSecrets;
@@ -212,6 +214,24 @@ public final class TestFleet {
                 command.getResignBuilder().setReason(reason);
                 group.execute(command);
             }
+        }
+
+        /** Resigns up to {@code Limits.MAX_RESIGNED_SHARDS} shards in one command. */
+        public void resignAllShards(ShardResignReason reason) {
+            ResignShardsRequest.Builder resignations =
+                    ResignShardsRequest.newBuilder().setShardSet(name).setSession(toSessionRef(sessionId));
+            grants.forEach((shard, grant) ->
+                    resignations.addShards(shard).addTokens(grant.getToken()).addReasons(reason));
+            grants.keySet().forEach(owners::remove);
+            grants.clear();
+            group.execute(Command.newBuilder().setResignShards(resignations));
+        }
+
+        public void renewLate(long delayMillis) {
+            group.call(Request.newBuilder()
+                    .setRenewSessions(RenewSessionsRequest.newBuilder()
+                            .addSessions(toSessionRef(sessionId))
+                            .setDelayMillis((int) delayMillis)));
         }
 
         public List<Integer> getShards() {

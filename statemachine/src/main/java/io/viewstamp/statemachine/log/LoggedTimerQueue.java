@@ -4,6 +4,7 @@ import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.TimerList;
 import io.viewstamp.statemachine.format.TimerProgress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -16,6 +17,10 @@ public final class LoggedTimerQueue {
 
     private static final long PROGRESS_INTERVAL_MILLIS = 1000;
 
+    private static final long MAX_POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private record PostponedTimer(LoggedTimers.Timer timer, long endNanos) {}
+
     private final ServiceContext context;
     private final LoggedTimers timers;
     private final LogWriter log;
@@ -25,6 +30,8 @@ public final class LoggedTimerQueue {
             first.deadlineNanos == second.deadlineNanos
                     ? first.id - second.id
                     : first.deadlineNanos - second.deadlineNanos));
+
+    private final ArrayDeque<PostponedTimer> postponedTimers = new ArrayDeque<>(0);
 
     private long lastQueuedId;
 
@@ -52,7 +59,7 @@ public final class LoggedTimerQueue {
         if (queue.size() > 2 * timers.getRunningCount()) {
             queue.removeIf(timer -> !timers.isRunning(timer));
         }
-        if (!queue.isEmpty()) {
+        if (!queue.isEmpty() || !postponedTimers.isEmpty()) {
             long nowNanos = context.getNanoTime();
             submitElapsedTimers(nowNanos);
             submitProgressIfDue(nowNanos);
@@ -60,7 +67,7 @@ public final class LoggedTimerQueue {
     }
 
     public long getTickDelayMillis() {
-        if (lastQueuedId != timers.lastId) {
+        if (lastQueuedId != timers.lastId || !postponedTimers.isEmpty()) {
             return 0;
         } else if (queue.isEmpty()) {
             return Long.MAX_VALUE;
@@ -88,13 +95,21 @@ public final class LoggedTimerQueue {
     private void submitElapsedTimers(long nowNanos) {
         List<LoggedTimers.Timer> elapsed = new ArrayList<>();
         while (elapsed.size() < MAX_TIMERS_PER_TICK
+                && !postponedTimers.isEmpty()
+                && (nowNanos - postponedTimers.element().endNanos() >= 0 || !context.mayRenewalsBeWaiting())) {
+            elapsed.add(postponedTimers.remove().timer());
+        }
+        while (elapsed.size() < MAX_TIMERS_PER_TICK
                 && !queue.isEmpty()
                 && nowNanos - queue.element().deadlineNanos >= 0) {
             LoggedTimers.Timer timer = queue.remove();
-            if (timers.isRunning(timer)) {
+            if (timer.awaitsClient && timers.isRunning(timer) && context.mayRenewalsBeWaiting()) {
+                postponedTimers.add(new PostponedTimer(timer, nowNanos + MAX_POSTPONEMENT_NANOS));
+            } else if (timers.isRunning(timer)) {
                 elapsed.add(timer);
             }
         }
+        elapsed.removeIf(timer -> !timers.isRunning(timer));
         if (elapsed.isEmpty()) {
             return;
         }

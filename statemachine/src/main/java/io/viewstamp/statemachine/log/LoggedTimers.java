@@ -25,6 +25,9 @@ public final class LoggedTimers {
         /** Not replicated. Each replica counts from its own execution, so a view change does not restart the timer. */
         long deadlineNanos;
 
+        /** The timer waits for a client's write, and is postponed while a backlog may delay that. */
+        public boolean awaitsClient;
+
         private Timer(long id, long durationMillis, Runnable action) {
             this.id = id;
             this.durationMillis = durationMillis;

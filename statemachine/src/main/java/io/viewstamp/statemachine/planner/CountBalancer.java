@@ -14,6 +14,11 @@ final class CountBalancer {
     /** The multiples of this number, modulo 1, are spread evenly from the first ones on. */
     private static final double INVERSE_GOLDEN_RATIO = 0.618_033_988_749_895;
 
+    /** Among fewer workers, the moves of one interval share their messages anyway. */
+    private static final int WORKERS_PER_BATCHED_MOVE = 64;
+
+    private static final int MAX_BATCHED_MOVES = 16;
+
     private final Placement placement;
     private final WorkerOrder order;
 
@@ -57,27 +62,45 @@ final class CountBalancer {
     }
 
     /**
-     * Makes one move that lowers the cost of the placement, or else the number of free shards. Both are bounded, so
-     * repeated calls end with false. In a set with loads, {@link LoadBalancer} makes the moves of the first kind.
+     * Makes up to {@code maxCount} moves that lower the cost of the placement, or else the number of free shards, and returns
+     * their number. Both are bounded, so repeated calls end with 0. In a set with loads, {@link LoadBalancer} makes the moves
+     * of the first kind.
      */
-    boolean tryImprove() {
-        return (!placement.hasLoads && tryEvenCounts())
-                || tryPlaceThroughChain(placement.freeIndexes)
-                || tryPlaceThroughChain(placement.failedIndexes);
+    int improvePlacement(int maxCount) {
+        int movedCount = placement.hasLoads ? 0 : evenCounts(maxCount);
+        if (movedCount > 0) {
+            return movedCount;
+        }
+        return tryPlaceThroughChain(placement.freeIndexes) || tryPlaceThroughChain(placement.failedIndexes) ? 1 : 0;
     }
 
-    private boolean tryEvenCounts() {
+    private int evenCounts(int maxCount) {
         for (int indexLimit : order.getIndexLimits()) {
             PlannedWorker receiver = order.findMoveReceiver(indexLimit - 1);
             PlannedWorker donor = receiver == null ? null : findGainfulDonor(receiver);
             if (receiver != null && donor != null) {
-                moveShard(donor, receiver);
-                // The donor may now have capacity for a shard that the receiver does not accept.
-                placeFreeShards(1);
-                return true;
+                int movedCount = moveShards(donor, receiver, maxCount);
+                // The donor may now have capacity for shards that the receiver does not accept.
+                placeFreeShards(movedCount);
+                return movedCount;
             }
         }
-        return false;
+        return 0;
+    }
+
+    /** Moves between the same workers share one release request, one resignation and one update of grants. */
+    private int moveShards(PlannedWorker donor, PlannedWorker receiver, int maxCount) {
+        int batchSize = Math.min(order.getWorkers().size() / WORKERS_PER_BATCHED_MOVE, MAX_BATCHED_MOVES);
+        int movedCount = 0;
+        do {
+            moveShard(donor, receiver);
+            movedCount++;
+        } while (movedCount < Math.min(batchSize, maxCount)
+                && receiver.hasCapacity()
+                && donor.shards.findMovableIndex(receiver.getIndexLimit()) != ShardTiers.NONE
+                && placement.isBelowShare(receiver, receiver.getLoad() + PlannedShard.MEAN_LOAD - 1)
+                && !placement.isBelowShare(donor, donor.getLoad() - PlannedShard.MEAN_LOAD));
+        return movedCount;
     }
 
     /**

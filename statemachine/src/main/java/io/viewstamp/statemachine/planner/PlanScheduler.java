@@ -47,6 +47,11 @@ public final class PlanScheduler implements ShardSetObserver {
 
     private static final long MIN_MILLIS_BETWEEN_PAUSES = 1000;
 
+    private static final long MIN_LATE_RENEWAL_DELAY_MILLIS = 500;
+
+    /** A backlog postpones expiry for up to 10 s after its last evidence, but moves only for this long. */
+    static final long PAUSE_MILLIS_PER_LATE_RENEWAL = 1000;
+
     /** A planned entry, with the planner of each of its sets. */
     private record PendingPlan(ShardPlan plan, List<SetPlanner> planners, int decisionCount) {}
 
@@ -75,6 +80,7 @@ public final class PlanScheduler implements ShardSetObserver {
     private @Nullable PendingPlan rejectedPlan;
 
     private long pauseStartMillis = SetPlanner.NEVER;
+    private long pauseEndMillis = Long.MIN_VALUE;
     private int pendingDecisionCount;
     private boolean isStarted;
     private boolean isRoundScheduled;
@@ -154,6 +160,9 @@ public final class PlanScheduler implements ShardSetObserver {
 
     /** Passes a renewal and its loads to the planners. The next tick plans with them. */
     public void onRenewed(RenewSessionsRequest request) {
+        if (Integer.toUnsignedLong(request.getDelayMillis()) >= MIN_LATE_RENEWAL_DELAY_MILLIS) {
+            pauseEndMillis = getNowMillis() + PAUSE_MILLIS_PER_LATE_RENEWAL;
+        }
         passRenewals(request.getSessionsList());
         if (request.getShardLoadsCount() > 0 && ShardRequestValidator.findLoadError(request) == null) {
             request.getShardLoadsList().forEach(this::passLoads);
@@ -349,7 +358,7 @@ public final class PlanScheduler implements ShardSetObserver {
 
     /** Returns true while moves would add to a backlog in which renewals wait. */
     private boolean updatePause(long nowMillis) {
-        if (!context.mayRenewalsBeWaiting()) {
+        if (nowMillis >= pauseEndMillis || !context.mayRenewalsBeWaiting()) {
             pauseStartMillis = SetPlanner.NEVER;
             return false;
         }

@@ -274,13 +274,15 @@ final class SetPlanner {
             return waitEndMillis;
         }
         boolean areLoadsBalanced = loads.tryFinishMoves(maxMoveCount, nowMillis);
-        for (int stepCount = 0; areLoadsBalanced && stepCount < maxMoveCount; stepCount++) {
-            if (!balancer.tryImprove()) {
+        for (int moveCount = 0; areLoadsBalanced && moveCount < maxMoveCount; ) {
+            int addedCount = balancer.improvePlacement(maxMoveCount - moveCount);
+            if (addedCount == 0) {
                 if (newWorkers.isEmpty()) {
                     return waitEndMillis;
                 }
                 balancer.spreadTo(newWorkers.removeFirst());
             }
+            moveCount += Math.max(1, addedCount);
         }
         nextMoveMillis = nowMillis + MOVE_INTERVAL_MILLIS;
         return nextMoveMillis;

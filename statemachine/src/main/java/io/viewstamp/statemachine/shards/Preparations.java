@@ -56,6 +56,13 @@ public final class Preparations {
 
         /** The preparations up to this id had started when the timer did. */
         long lastTimedId;
+
+        void setTimer(LoggedTimers.@Nullable Timer newTimer) {
+            timer = newTimer;
+            if (newTimer != null) {
+                newTimer.awaitsClient = true;
+            }
+        }
     }
 
     private final ManagedShardSet shardSet;
@@ -147,9 +154,10 @@ public final class Preparations {
 
     private void restartTimer(ShardMember member, MemberPreparations own, long lastId) {
         table.timers.cancel(own.timer);
-        own.timer = own.incompleteCount == 0
-                ? null
-                : table.timers.start(member.settings.getPreparationTimeoutMillis(), () -> failOverdue(member));
+        own.setTimer(
+                own.incompleteCount == 0
+                        ? null
+                        : table.timers.start(member.settings.getPreparationTimeoutMillis(), () -> failOverdue(member)));
         own.lastTimedId = lastId;
     }
 
@@ -275,7 +283,7 @@ public final class Preparations {
     void restoreTimer(ShardMember member, ShardMemberState state) {
         if (state.hasPreparationTimer()) {
             MemberPreparations own = requireNonNull(byMember.get(member), "a preparation_timer has no preparation");
-            own.timer = table.timers.restoreTimer(state.getPreparationTimer(), () -> failOverdue(member));
+            own.setTimer(table.timers.restoreTimer(state.getPreparationTimer(), () -> failOverdue(member)));
             own.lastTimedId = state.getLastTimedPreparationId();
         }
     }

@@ -1,8 +1,11 @@
 package io.viewstamp.statemachine.watch;
 
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The recently encoded responses of a namespace, so that streams that send the same at different times share them. */
 final class EncodingCache {
@@ -33,6 +36,21 @@ final class EncodingCache {
         }
         encodings.put(key, encoding);
         return encoding;
+    }
+
+    /** Returns the most recently used encoding for which {@code filter} holds, among the last {@code maxCount}, or null. */
+    @Nullable
+    Encoding findRecentEncoding(int maxCount, BiPredicate<Key<?>, Encoding> filter) {
+        int remainingCount = maxCount;
+        for (Map.Entry<Key<?>, Encoding> entry : encodings.reversed().entrySet()) {
+            if (remainingCount-- == 0) {
+                break;
+            }
+            if (filter.test(entry.getKey(), entry.getValue())) {
+                return entry.getValue();
+            }
+        }
+        return null;
     }
 
     void clear() {

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * owner when the tracking began counts as changed at that time.
  */
 final class OwnerChanges {
+    private static final int BLOCK_SHARD_COUNT = 256;
+
     private final long startRevision;
     private long[] revisions;
+
+    /** An upper bound for each block of {@link #revisions}, so that finding a few changes reads a few blocks. */
+    private long[] blockRevisions = new long[0];
+
     private long lastRevision;
 
     OwnerChanges(@Nullable ShardSet shardSet, long currentRevision) {
@@ -24,6 +30,17 @@ final class OwnerChanges {
                 revisions[shard.shardIndex] = shard.leader == null ? startRevision : shard.getValueRevision();
             }
         }
+        addBlocks();
+    }
+
+    private void addBlocks() {
+        int formerLength = blockRevisions.length;
+        blockRevisions = Arrays.copyOf(blockRevisions, Math.ceilDiv(revisions.length, BLOCK_SHARD_COUNT));
+        Arrays.fill(blockRevisions, formerLength, blockRevisions.length, startRevision);
+    }
+
+    long getRevision(int shard) {
+        return shard < revisions.length ? revisions[shard] : startRevision;
     }
 
     /** Returns a revision after which no owner has changed. */
@@ -42,8 +59,10 @@ final class OwnerChanges {
             // A power of two, so at most the largest shard count.
             revisions = Arrays.copyOf(revisions, Math.max(1, 2 * Integer.highestOneBit(shard)));
             Arrays.fill(revisions, formerLength, revisions.length, startRevision);
+            addBlocks();
         }
         revisions[shard] = revision;
+        blockRevisions[shard / BLOCK_SHARD_COUNT] = revision;
         lastRevision = revision;
     }
 
@@ -54,7 +73,10 @@ final class OwnerChanges {
         }
         int shard = firstShard;
         while (shard < revisions.length && revisions[shard] <= revision) {
-            shard++;
+            int block = shard / BLOCK_SHARD_COUNT;
+            shard = blockRevisions[block] > revision
+                    ? shard + 1
+                    : Math.min((block + 1) * BLOCK_SHARD_COUNT, revisions.length);
         }
         return shard < revisions.length || revision < startRevision ? shard : endShard;
     }

@@ -40,7 +40,12 @@ public abstract class ResponseStream {
         return false;
     }
 
-    /** Subscribes to changes and sends the first response. */
+    /** Returns true if {@link #start} sends at most a small response, and so need not wait for the stream's turn. */
+    boolean startsAtOnce() {
+        return false;
+    }
+
+    /** Subscribes to changes, and sends the first response or marks the stream as behind. */
     abstract void start();
 
     /** Unsubscribes; also called for a stream that has not started. */

@@ -9,10 +9,13 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardOwnersPosition;
 import io.viewstamp.protocol.ShardOwnersUpdate;
 import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.namespace.Effects;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.shards.ShardSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -21,33 +24,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The streams of the owners of shard sets. A stream sends the shards that have changed since its revision in one pass of one
- * or more parts, and repeats that until no owner has changed during a pass. Streams at the same revision share each part.
+ * or more parts, and repeats that until a pass shows one state. A pass of one part always does, so a stream completes
+ * its table although the owners keep changing. See journal/decisions/fan-out.md.
  */
 final class ShardOwnerStreams {
     /** Stands for a table without owners. */
     private static final long EMPTY_TABLE_REVISION = -1;
 
     /**
-     * @param revision the part has the owners at this revision
-     * @param nextShard the first shard of the next part, or 0 if this is the last of its pass
+     * While owners keep changing, one round over all streams of a set encodes about this many parts, or else this many entries
+     * per stream. A set with fewer streams completes no outdated table.
      */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Part(byte[] bytes, long revision, int nextShard) implements EncodingCache.Encoding {}
+    static final int MAX_ENCODINGS_PER_ROUND = 16;
+
+    private static final int MEDIAN_SAMPLE_COUNT = 32;
 
     private record PartKey(
             ObservedSet observedSet,
             boolean isPacked,
             long fromRevision,
-            long toRevision,
+            long version,
             int firstShard,
             int resumedTableSize)
-            implements EncodingCache.Key<Part> {}
+            implements EncodingCache.Key<OwnerPart> {}
 
+    final TransferPacer pacer;
     private final NamespaceState state;
     private final FanOut fanOut;
     private final Map<String, ObservedSet> observedSets = new HashMap<>();
 
-    ShardOwnerStreams(NamespaceState state, FanOut fanOut) {
+    ShardOwnerStreams(ServiceContext context, NamespaceState state, FanOut fanOut) {
+        this.pacer = new TransferPacer(context);
         this.state = state;
         this.fanOut = fanOut;
     }
@@ -65,7 +72,7 @@ final class ShardOwnerStreams {
                     observedSets.get(requireNonNull(shard.shardSet).getName());
             if (observedSet != null) {
                 observedSet.changes.recordChange(shard.shardIndex, state.keys.getRevision());
-                observedSet.markStreamsBehind();
+                observedSet.recordChange();
             }
         }
         for (String name : effects.grants.changedShardSets) {
@@ -86,6 +93,7 @@ final class ShardOwnerStreams {
 
         int streamCount;
         int shardCount;
+        long version;
 
         ObservedSet(String name) {
             this.name = name;
@@ -98,26 +106,46 @@ final class ShardOwnerStreams {
             int newCount = shardSet == null ? 0 : shardSet.getShardCount();
             if (newCount != shardCount) {
                 shardCount = newCount;
-                markStreamsBehind();
+                recordChange();
             }
         }
 
-        void markStreamsBehind() {
+        void recordChange() {
+            version++;
             while (!currentStreams.isEmpty()) {
                 currentStreams.removeFirst().markBehind();
             }
         }
 
-        Part encodePart(PartKey key) {
+        OwnerPart encodePart(PartKey key) {
             OwnerEncoder encoder = new OwnerEncoder(state.shardSets.findShardSet(name), key.isPacked());
+            LongArrayList revisions = new LongArrayList();
             int endShard = Math.max(changes.getTableSize(), key.resumedTableSize());
             int shard = changes.findChangedShard(key.fromRevision(), key.firstShard(), endShard);
             while (shard < endShard && !encoder.isFull()) {
                 encoder.addShard(shard, key.fromRevision() != EMPTY_TABLE_REVISION);
+                revisions.add(changes.getRevision(shard));
                 shard = changes.findChangedShard(key.fromRevision(), shard + 1, endShard);
             }
-            return new Part(encoder.toByteArray(), changes.getLastRevision(), shard < endShard ? shard : 0);
+            return new OwnerPart(
+                    encoder.toByteArray(),
+                    new OwnerPart.Source(
+                            version,
+                            changes.getLastRevision(),
+                            state.keys.getRevision(),
+                            shardCount,
+                            changes.getTableSize()),
+                    shard < endShard ? shard : 0,
+                    estimateMedian(revisions),
+                    Math.min(revisions.size(), streamCount) / MAX_ENCODINGS_PER_ROUND);
         }
+    }
+
+    private static long estimateMedian(LongArrayList values) {
+        long[] samples = new long[Math.min(values.size(), MEDIAN_SAMPLE_COUNT)];
+        Arrays.setAll(samples, index -> values.getLong(index * values.size() / samples.length));
+        Arrays.sort(samples);
+        return samples.length == 0 ? EMPTY_TABLE_REVISION : samples[samples.length / 2];
     }
 
     private final class OwnerStream extends ResponseStream {
@@ -134,8 +162,14 @@ final class ShardOwnerStreams {
         /** The first shard of the next part; 0 between passes. */
         private int nextShard;
 
-        /** The lowest revision of the parts of the current pass. */
-        private long passRevision;
+        /** Of the oldest part of the current pass. */
+        private OwnerPart.@Nullable Source passSource;
+
+        // When the request was confirmed. No complete table is older.
+        private long startVersion;
+        private long startRevision;
+
+        private boolean hasResponded;
 
         OwnerStream(Request request, Caller caller) {
             super(fanOut, caller, request.getId());
@@ -149,22 +183,29 @@ final class ShardOwnerStreams {
         }
 
         @Override
+        boolean startsAtOnce() {
+            return true;
+        }
+
+        @Override
         void start() {
             observedSet = observedSets.computeIfAbsent(request.getShardSet(), ObservedSet::new);
             observedSet.streamCount++;
+            startVersion = observedSet.version;
+            startRevision = state.keys.getRevision();
             ShardOwnersPosition position = request.getPosition();
-            boolean isResumed = position.getGroupId() == groupId
+            if (position.getGroupId() == groupId
                     && position.getRevision() > 0
-                    && position.getRevision() <= state.keys.getRevision();
-            if (isResumed) {
+                    && position.getRevision() <= startRevision) {
                 revision = position.getRevision();
                 resumedTableSize = position.getTableSize();
             }
-            sendNextPart(ShardOwnersUpdate.newBuilder().setResumed(isResumed));
+            isBehind = true;
         }
 
         @Override
         void stop() {
+            pacer.removeStream(this);
             if (observedSet != null) {
                 observedSet.currentStreams.remove(this);
                 if (--observedSet.streamCount == 0) {
@@ -175,37 +216,86 @@ final class ShardOwnerStreams {
 
         @Override
         void catchUp() {
-            sendNextPart(ShardOwnersUpdate.newBuilder());
+            ShardOwnersUpdate.Builder update =
+                    ShardOwnersUpdate.newBuilder().setResumed(!hasResponded && revision != EMPTY_TABLE_REVISION);
+            ObservedSet observed = requireNonNull(observedSet);
+            OwnerPart part = selectPart(observed);
+            if (pacer.tryStartResponse(this, part.bytes().length)) {
+                sendPart(observed, part, update);
+            } else if (!hasResponded) {
+                // Without a response, the caller would take the member for slow and ask another.
+                send(Response.newBuilder()
+                        .setObserveShardSet(update.setRevision(startRevision).setMore(true)));
+            }
+            hasResponded = true;
         }
 
-        private void sendNextPart(ShardOwnersUpdate.Builder update) {
-            ObservedSet source = requireNonNull(observedSet);
-            long lastRevision = source.changes.getLastRevision();
-            // A whole table is shared although it is outdated, because the next pass corrects it at a much lower cost.
-            long toRevision = revision == EMPTY_TABLE_REVISION ? EMPTY_TABLE_REVISION : lastRevision;
-            PartKey key = new PartKey(
-                    source, request.getAcceptPackedOwners(), revision, toRevision, nextShard, resumedTableSize);
-            Part part = fanOut.encodings.getEncoding(key, () -> source.encodePart(key));
-            passRevision = nextShard == 0 ? part.revision() : Math.min(passRevision, part.revision());
-            nextShard = part.nextShard();
+        private void sendPart(ObservedSet observed, OwnerPart part, ShardOwnersUpdate.Builder update) {
+            boolean isWholePass = nextShard == 0 && part.nextShard == 0;
+            OwnerPart.Source source = nextShard == 0
+                            || part.source.version()
+                                    < requireNonNull(passSource).version()
+                    ? part.source
+                    : requireNonNull(passSource);
+            passSource = source;
+            nextShard = part.nextShard;
             if (nextShard == 0) {
-                revision = passRevision;
+                revision = source.changeRevision();
                 resumedTableSize = 0;
             }
-            isBehind = nextShard != 0 || revision < lastRevision;
+            isBehind = nextShard != 0 || source.version() != observed.version;
             if (!isBehind) {
-                source.currentStreams.add(this);
-                if (request.getAcceptPackedOwners() && state.hasFeatureLevel(FeatureLevel.OWNER_POSITIONS)) {
-                    update.setPosition(ShardOwnersPosition.newBuilder()
-                            .setGroupId(groupId)
-                            .setRevision(revision)
-                            .setTableSize(source.changes.getTableSize()));
-                }
+                observed.currentStreams.add(this);
             }
-            update.setRevision(state.keys.getRevision())
-                    .setShardCount(source.shardCount)
-                    .setMore(isBehind);
+            boolean isComplete = !isBehind
+                    || (isWholePass
+                            && source.version() >= startVersion
+                            && observed.streamCount >= MAX_ENCODINGS_PER_ROUND);
+            if (isComplete && request.getAcceptPackedOwners() && state.hasFeatureLevel(FeatureLevel.OWNER_POSITIONS)) {
+                update.setPosition(ShardOwnersPosition.newBuilder()
+                        .setGroupId(groupId)
+                        .setRevision(revision)
+                        .setTableSize(source.tableSize()));
+            }
+            update.setRevision(isBehind ? Math.max(startRevision, source.stateRevision()) : state.keys.getRevision())
+                    .setShardCount(source.shardCount())
+                    .setMore(!isComplete);
             sendShared(Response.OBSERVE_SHARD_SET_FIELD_NUMBER, update.build(), part.bytes());
+        }
+
+        private OwnerPart selectPart(ObservedSet observed) {
+            boolean isWholeTable = revision == EMPTY_TABLE_REVISION;
+            if (!isWholeTable
+                    && nextShard == 0
+                    && fanOut.encodings.findRecentEncoding(MAX_ENCODINGS_PER_ROUND, this::canSendChanges)
+                            instanceof OwnerPart recent) {
+                recent.outdatedUseCount -= recent.source.version() == observed.version ? 0 : 1;
+                return recent;
+            }
+            // A whole table is shared although it is outdated, because the next pass corrects it at a much lower cost.
+            PartKey key = new PartKey(
+                    observed,
+                    request.getAcceptPackedOwners(),
+                    revision,
+                    isWholeTable ? 0 : observed.version,
+                    nextShard,
+                    resumedTableSize);
+            return fanOut.encodings.getEncoding(key, () -> observed.encodePart(key));
+        }
+
+        /** Returns true for a whole pass that starts at or before this stream's revision, and is mostly new to its caller. */
+        private boolean canSendChanges(EncodingCache.Key<?> cacheKey, EncodingCache.Encoding encoding) {
+            return cacheKey instanceof PartKey key
+                    && encoding instanceof OwnerPart part
+                    && key.observedSet().equals(observedSet)
+                    && key.isPacked() == request.getAcceptPackedOwners()
+                    && key.firstShard() == 0
+                    && part.nextShard == 0
+                    && key.fromRevision() != EMPTY_TABLE_REVISION
+                    && key.fromRevision() <= revision
+                    && revision < part.medianRevision
+                    && resumedTableSize <= Math.max(key.resumedTableSize(), part.source.tableSize())
+                    && (part.outdatedUseCount > 0 || part.source.version() == key.observedSet().version);
         }
     }
 }

@@ -60,7 +60,7 @@ public final class StreamTable {
         this.fanOut = new FanOut(context, state, this::runCatchUpStep);
         this.watches = new Watches(context, options, state, pins, fanOut);
         this.electionStreams = new ElectionStreams(state, fanOut);
-        this.ownerStreams = new ShardOwnerStreams(state, fanOut);
+        this.ownerStreams = new ShardOwnerStreams(context, state, fanOut);
     }
 
     public boolean isEmpty() {
@@ -158,8 +158,7 @@ public final class StreamTable {
     public void startStream(ResponseStream stream) {
         try {
             state.checkActive();
-            // Only a watch has a small first response.
-            if (stream instanceof Watches.Watch) {
+            if (stream.startsAtOnce()) {
                 stream.start();
             } else {
                 stream.isStartDeferred = true;
@@ -217,13 +216,14 @@ public final class StreamTable {
         fanOut.resumeDelivery();
     }
 
-    /** No notification reports that the node's buffers are free again, so each tick calls this. */
+    /** No notification reports that the node's buffers are free again, or that paced streams may send, so each tick calls this. */
     public void resumeStreamsAwaitingBuffers() {
         fanOut.pollCallersAwaitingBuffers(this::onCallerWritable);
+        ownerStreams.pacer.resumeStreams();
     }
 
     public boolean hasCallersAwaitingBuffers() {
-        return fanOut.hasCallersAwaitingBuffers();
+        return fanOut.hasCallersAwaitingBuffers() || ownerStreams.pacer.hasWaitingStreams();
     }
 
     /** Called about once a second. Bounds the delay of a lost notification, and the age of shared encodings. */

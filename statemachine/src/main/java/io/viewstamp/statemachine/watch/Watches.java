@@ -437,6 +437,11 @@ public final class Watches {
         }
 
         @Override
+        boolean startsAtOnce() {
+            return true;
+        }
+
+        @Override
         boolean isBulk() {
             return true;
         }

@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The resumption, sharing and coalescing of the streams of owners and grants. */
 class OwnerStreamTest {
@@ -224,6 +225,110 @@ class OwnerStreamTest {
         List<TestCaller> callers =
                 observers.stream().map(observer -> observer.caller).toList();
         assertThat(100 * TestCaller.countEncodedBytes(callers)).isEqualTo(TestCaller.countReceivedBytes(callers));
+    }
+
+    /** Changes {@code shardCount} random shards, and records the owners of each revision in {@code history}. */
+    private void proclaimValues(Random random, int shardCount, TreeMap<Long, Map<Integer, Owner>> history) {
+        TestFleet.Member member = fleet.members.iterator().next();
+        for (int count = 0; count < shardCount; count++) {
+            int shard = random.nextInt(MAX_SHARD_COUNT);
+            Grant grant = member.grants.get(shard);
+            String value = "v" + history.size();
+            proclaim(grant, value);
+            Map<Integer, Owner> owners = new TreeMap<>(history.lastEntry().getValue());
+            owners.put(shard, new Owner(grant.getToken(), member.sessionId, toBytes(value)));
+            history.put(fleet.group.getRevision(), owners);
+        }
+    }
+
+    /** Lets the streams send {@code responseCount} responses, and no more. */
+    private void deliverResponses(List<Observer> observers, int responseCount) {
+        for (Observer observer : observers) {
+            observer.caller.onSend = () -> {
+                observer.applyLastResponse();
+                fleet.group.deliveryCapacity--;
+            };
+        }
+        fleet.group.deliveryCapacity = responseCount;
+        fleet.group.runDeferredActions();
+        fleet.group.deliveryCapacity = 0;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void observersShareTheirEncodingsAndCompleteTablesWhileOwnersKeepChanging(long seed) {
+        Random random = new Random(seed);
+        fleet.start(1);
+        TreeMap<Long, Map<Integer, Owner>> history = new TreeMap<>(Map.of(fleet.group.getRevision(), readOwners()));
+        fleet.group.deliveryCapacity = 0;
+        List<Observer> observers = IntStream.range(0, 320)
+                .mapToObj(index -> new Observer(index % 16 != 0).open())
+                .toList();
+        int responseCount = 4 * observers.size();
+
+        for (int step = 0; step < responseCount; step++) {
+            proclaimValues(random, 1, history);
+            deliverResponses(observers, 1);
+            if (step % 40 == 0) {
+                Observer reopened = observers.get(random.nextInt(observers.size()));
+                reopened.open();
+            }
+        }
+
+        assertThat(completedTables).hasSizeGreaterThan(responseCount * 9 / 10);
+        for (Map.Entry<Long, Map<Integer, Owner>> table : completedTables) {
+            assertThat(table.getValue()
+                            .equals(history.floorEntry(table.getKey()).getValue()))
+                    .as("the table is that of revision=%d", table.getKey())
+                    .isTrue();
+        }
+        List<TestCaller> callers =
+                observers.stream().map(observer -> observer.caller).toList();
+        assertThat(5 * TestCaller.countEncodedBytes(callers)).isLessThan(TestCaller.countReceivedBytes(callers));
+        deliverResponses(observers, Integer.MAX_VALUE);
+        assertThat(observers)
+                .allMatch(observer -> observer.table.equals(history.lastEntry().getValue()));
+    }
+
+    @Test
+    void firstTableOfALaterObserverIsNoOlderThanItsRequest() {
+        Grant grant = fleet.start(1).getFirst().grants.firstEntry().getValue();
+        IntStream.range(0, 40).forEach(_ -> openObserver());
+        proclaim(grant, "changed");
+        fleet.group.runUntilIdle();
+        completedTables.clear();
+
+        openObserver();
+
+        assertThat(completedTables).containsExactly(Map.entry(fleet.group.getRevision(), readOwners()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeTablesArePacedAndDelayNoSmallChange(boolean areRenewalsLate) {
+        List<Grant> grants = List.copyOf(fleet.start(1).getFirst().grants.values());
+        grants.subList(0, 200).forEach(grant -> proclaim(grant, grant.getElection() + "x".repeat(4000)));
+        Observer current = openObserver();
+        long tableBytes = TestCaller.countReceivedBytes(List.of(current.caller));
+        fleet.group.mayRenewalsBeWaiting = areRenewalsLate;
+        List<Observer> observers =
+                Stream.generate(() -> new Observer(true).open()).limit(60).toList();
+        List<TestCaller> callers =
+                observers.stream().map(observer -> observer.caller).toList();
+
+        fleet.runFor(100);
+        proclaim(grants.getLast(), "changed");
+        fleet.group.runUntilIdle();
+
+        long expectedBytes = TransferPacer.MAX_BURST_BYTES
+                + 100 * TransferPacer.BYTES_PER_MILLISECOND / (areRenewalsLate ? TransferPacer.BACKLOG_DIVISOR : 1);
+        assertThat(TestCaller.countReceivedBytes(callers))
+                .isBetween(expectedBytes - 2 * tableBytes, expectedBytes + 2 * tableBytes);
+        assertThat(callers).allMatch(caller -> !caller.responses.isEmpty());
+        Map<Integer, Owner> expected = readOwners();
+        assertThat(current.table).isEqualTo(expected);
+        fleet.runFor(2000);
+        assertThat(observers).allMatch(observer -> observer.table.equals(expected));
     }
 
     /** Returns the number of observers that one change reaches in each iteration, if one takes {@code iterationMillis}. */

@@ -10,7 +10,6 @@ import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.CpuCosts;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
