@@ -163,13 +163,19 @@ func (l *lease) watchDeadline() {
 	}
 }
 
+// findDueTime returns the first due time of a renewal after now.
+func (l *lease) findDueTime(now time.Duration) time.Duration {
+	interval := l.ttl / 3
+	return now + interval - (now+time.Duration(l.client.pool.RenewalPhase*float64(interval)))%interval
+}
+
 // renewPeriodically keeps a fixed rate, whether or not earlier renewals are answered.
 func (l *lease) renewPeriodically(openingTime time.Duration, loads *loadCursor) {
-	renewer, interval := l.channel.NewRenewer(l.group, l.ttl), l.ttl/3
+	renewer := l.channel.NewRenewer(l.group, l.ttl)
 	defer renewer.Close()
 	// Becomes readable at the acknowledgement of a renewal that has left loads unsent.
 	var loadsDue chan struct{}
-	for dueTime := openingTime + interval; l.waitUntil(dueTime, loadsDue); {
+	for dueTime := l.findDueTime(openingTime); l.waitUntil(dueTime, loadsDue); {
 		if !l.sleepUntil(min(dueTime, clock.Now()+loadReportDelay)) {
 			return
 		}
@@ -178,7 +184,7 @@ func (l *lease) renewPeriodically(openingTime time.Duration, loads *loadCursor) 
 		delay := max(0, sendTime-dueTime)
 		if sendTime >= dueTime {
 			// A late timer sends one renewal, not the missed ones.
-			dueTime = sendTime + interval - delay%interval
+			dueTime = l.findDueTime(sendTime)
 		}
 		acknowledged := make(chan struct{})
 		if loadsDue = nil; len(loads.unsent) > 0 {

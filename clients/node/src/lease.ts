@@ -198,18 +198,24 @@ export class Lease {
     }
   }
 
+  /** Returns the first due time of a renewal after `now`. */
+  #findDueTime(now: number): number {
+    const intervalMs = this.ttlMs / 3;
+    const phase = this.client.pool.renewalPhase;
+    return (Math.floor(now / intervalMs - phase + 1e-6) + 1 + phase) * intervalMs;
+  }
+
   /** Keeps a fixed rate, whether or not earlier renewals are answered. */
   async #renewPeriodically(loads: LoadCursor): Promise<void> {
     const renewer = new Renewer(this.channel, this.group, this.ttlMs);
-    const intervalMs = this.ttlMs / 3;
-    let dueTime = this.#openingTime + intervalMs;
+    let dueTime = this.#findDueTime(this.#openingTime);
     let loadReportTime = Infinity;
     while (await this.#sleepUntil(() => Math.min(dueTime, loadReportTime))) {
       const shardLoads = loads.takeReports();
       const sendTime = leaseClock.readMs();
       const delayMs = Math.max(0, sendTime - dueTime);
       // A late timer sends one renewal, not the missed ones.
-      if (sendTime >= dueTime) dueTime = sendTime + intervalMs - (delayMs % intervalMs);
+      if (sendTime >= dueTime) dueTime = this.#findDueTime(sendTime);
       loadReportTime = Infinity;
       renewer.startRenewal(
         (delayMillis) => ({ case: "renewSessions", value: { sessions: [this.reference], delayMillis, shardLoads } }),

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { GrantLostError, InvalidArgumentError, UnavailableError } from "viewstamp";
+import { leaseClock } from "../dist/clock.js";
 import { Leadership } from "../dist/leadership.js";
 import { ValidityPeriod } from "../dist/lease.js";
 import { blockEventLoop, createName, openNamespace, waitUntil, withCluster } from "./support.mjs";
@@ -40,6 +41,16 @@ test("a blocked event loop loses its shards", withCluster, async (context) => {
   assert.equal(shards.isOwner(0), false);
   await waitUntil(() => releases.length > 0);
   assert.deepEqual(releases, [[0, "deadline_passed"]]);
+});
+
+test("a renewal after a long stall waits for its response before the next stall", withCluster, async (context) => {
+  const { lease } = await openNamespace(context).openSession(60_000);
+  const readMs = leaseClock.readMs.bind(leaseClock);
+  context.mock.method(leaseClock, "readMs", () => readMs() + 25_000);
+  const wait = context.mock.method(Atomics, "wait");
+  const { deadline } = lease.period;
+  await waitUntil(() => lease.period.deadline > deadline + 20_000);
+  assert.equal(wait.mock.callCount(), 1);
 });
 
 test("a campaign's timeout withdraws the candidacy", withCluster, async (context) => {

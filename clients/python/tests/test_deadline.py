@@ -25,7 +25,7 @@ class Fixture:
         )
         monkeypatch.setattr("viewstamp.aio._lease.Renewer", lambda channel, ttl: renewer)
         channel = SimpleNamespace(
-            pool=SimpleNamespace(is_inherited=lambda: False, is_closed=False),
+            pool=SimpleNamespace(is_inherited=lambda: False, is_closed=False, renewal_phase=0),
             group_id=1,
             group_end_listeners=set(),
         )

@@ -1,9 +1,7 @@
-"""Slow links and busy event loops, against fake nodes in virtual time.
-
-See journal/bugs/open-planner-and-overload-bugs.md.
-"""
+"""Slow links and refusals, against fake nodes in virtual time."""
 
 import asyncio
+import collections
 import contextlib
 import selectors
 import socket
@@ -17,10 +15,6 @@ from viewstamp._core import clock
 
 LINK_BYTES_PER_SECOND = 1_250_000
 SEGMENT_BYTES = 16_384
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
 class VirtualTimeSelector(selectors.DefaultSelector):
@@ -90,8 +84,14 @@ class FakeNode:
         self.downlink = downlink
         self.value = b""
         self.tasks = set()
+        self.connection_count = 0
+        # Before the first response to a read, as after a lost packet.
+        self.silence_seconds = 0
+        # Returns True for a put that gets OVERLOADED.
+        self.is_refused = lambda request: False
 
     async def serve_connection(self, reader, writer):
+        self.connection_count += 1
         responses = asyncio.Queue()
         self.tasks.add(asyncio.create_task(self._send_responses(responses, writer)))
         with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
@@ -112,6 +112,9 @@ class FakeNode:
     async def _send_responses(self, responses, writer):
         while True:
             message = await responses.get()
+            if isinstance(message, proto.Response) and message.HasField("range"):
+                silence_seconds, self.silence_seconds = self.silence_seconds, 0
+                await asyncio.sleep(silence_seconds)
             frame = struct.pack(">I", message.ByteSize()) + message.SerializeToString()
             async for segment in self.downlink.transmit(frame):
                 if writer.is_closing():
@@ -127,6 +130,9 @@ class FakeNode:
             response.renew_sessions.ttl_millis.append(60_000)
         elif request.HasField("range"):
             response.range.key_values.add(key=b"key", value=self.value)
+        elif command.HasField("put") and self.is_refused(request):
+            response.failure.code = proto.OVERLOADED
+            response.failure.retry_delay_millis = 20
         elif command.HasField("register_client"):
             response.write.client_id = 1
         elif command.HasField("open_session"):
@@ -135,22 +141,24 @@ class FakeNode:
 
 
 @contextlib.asynccontextmanager
-async def start_group(bytes_per_second=LINK_BYTES_PER_SECOND):
+async def start_group(bytes_per_second=LINK_BYTES_PER_SECOND, node_count=3):
     """Yields a namespace with the default timeout of 10 s, and its nodes, the primary first."""
     route = proto.Route(namespace="default", group_id=1, primary="n0")
     links = Link(bytes_per_second), Link(bytes_per_second)
-    nodes = [FakeNode(route, *links) for _ in range(3)]
+    nodes = [FakeNode(route, *links) for _ in range(node_count)]
     asyncio.get_running_loop().nodes = nodes
     for index in range(len(nodes)):
         route.members.add(node=f"n{index}", address=f"127.0.0.1:{index + 1}")
     async with aio.connect(route.members[0].address) as client:
+        # Its thread has neither the virtual time nor the fake nodes.
+        client._registry.stall_guard = None
         yield client.get_namespace("default"), nodes
 
 
-async def record_losses(namespace):
-    """Opens a session with a TTL of 10 s. Returns the list of its loss reasons."""
+async def record_losses(namespace, ttl=10):
+    """Opens a session, and returns the list of its loss reasons."""
     losses = []
-    session = await namespace.open_session(10)
+    session = await namespace.open_session(ttl)
     session._lease.loss_listeners[losses.append] = None
     await asyncio.sleep(1)
     return losses
@@ -194,14 +202,63 @@ def test_large_put_succeeds_on_a_slow_link(loop):
     assert loop.run_until_complete(run_client()) == 1
 
 
-@expect_failure("A renewal takes several iterations of the event loop, in which pings time out")
-def test_event_loop_steps_far_below_half_the_ttl_cost_no_grant(loop):
+def test_large_get_succeeds_on_a_slow_link_after_its_member_was_silent(loop):
     async def run_client():
-        async with start_group() as (namespace, _):
-            losses = await record_losses(namespace)
-            for _ in range(60):
-                loop.block(1)
-                await asyncio.sleep(0)
-            return list(losses)
+        async with start_group(bytes_per_second=250_000) as (namespace, nodes):
+            await namespace.put("key", "v")
+            await asyncio.sleep(1)
+            for node in nodes:
+                node.value = bytes(1_500_000)
+            nodes[0].silence_seconds = 0.5
+            return await count_successes([namespace.get("key")])
 
-    assert loop.run_until_complete(run_client()) == []
+    assert loop.run_until_complete(run_client()) == 1
+
+
+def test_renewals_to_a_single_node_get_one_connection_beside_a_transfer(loop):
+    async def run_client():
+        async with start_group(bytes_per_second=200_000, node_count=1) as (namespace, nodes):
+            losses = await record_losses(namespace, ttl=2)
+            puts = (namespace.put("key", bytes(10_000)) for _ in range(150))
+            return await count_successes(puts), list(losses), nodes[0].connection_count
+
+    assert loop.run_until_complete(run_client()) == (150, [], 2)
+
+
+def test_responses_to_timed_out_reads_of_unexpected_size_block_no_later_call(loop):
+    async def run_client():
+        async with start_group(node_count=1) as (namespace, nodes):
+            await count_successes(namespace.get("key") for _ in range(100))
+            nodes[0].value = bytes(100_000)
+            await count_successes(namespace.get("key") for _ in range(1000))
+            return await count_successes([namespace.put("key", "v")])
+
+    assert loop.run_until_complete(run_client()) == 1
+
+
+def test_lasting_overload_adds_less_than_a_fifth_of_attempts(loop):
+    """Closed-loop callers offer many times the 100 puts per second that the group accepts."""
+    counts = {"attempts": 0, "calls": 0}
+    accepted_times = collections.deque([-1] * 10, maxlen=10)
+
+    def is_refused(request):
+        counts["attempts"] += 1
+        if loop.time() - accepted_times[0] < 0.1:
+            return True
+        accepted_times.append(loop.time())
+        return False
+
+    async def put_repeatedly(namespace):
+        while loop.time() < 60:
+            await namespace.put("key", "v")
+            counts["calls"] += 1
+
+    async def run_client():
+        async with start_group() as (namespace, nodes):
+            for node in nodes:
+                node.is_refused = is_refused
+            await asyncio.gather(*(put_repeatedly(namespace) for _ in range(100)))
+
+    loop.run_until_complete(run_client())
+    assert counts["calls"] > 100 * 60 / 2
+    assert counts["attempts"] < 1.2 * counts["calls"]

@@ -14,7 +14,9 @@ const (
 	tickInterval     = 10 * time.Millisecond
 	maxFailoverCount = 6
 	// resolveDelay is how long the calls may lack a working member before any node is asked for the route.
-	resolveDelay           = 500 * time.Millisecond
+	resolveDelay = 500 * time.Millisecond
+	// For formerMemberTime after a failover, a transfer of the former member counts as an abandoned attempt.
+	formerMemberTime       = 3 * time.Second
 	firstReadResponseBytes = 64 << 10
 )
 
@@ -39,6 +41,8 @@ type Channel struct {
 	resolver       *resolver
 	retiredGroupID uint64
 	member         *node
+	// The members that the calls have recently left in a failover, with its time.
+	formerMembers map[*node]time.Duration
 
 	lastRefusal string
 	// The moves since the last response. They lengthen the silence before a ping.
@@ -60,6 +64,7 @@ func newChannel(pool *Pool, namespace string) *Channel {
 		reads:              newCallQueue(),
 		writes:             writeQueue{callQueue: newCallQueue()},
 		establishedStreams: map[*Call]struct{}{},
+		formerMembers:      map[*node]time.Duration{},
 		unservedSince:      never,
 		nextDeadline:       never,
 	}
@@ -263,9 +268,9 @@ func (c *Channel) selectMember(now time.Duration) (member *node, mayWrite bool) 
 	if c.selector == nil {
 		return nil, false
 	}
-	current := c.member
-	isStalled := current != nil &&
-		slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.isStalled(now, current.getProgressTime()) })
+	c.stopAbandonedTransfers(now)
+	current, progressTime := c.member, c.selector.getProgressTime()
+	isStalled := slices.ContainsFunc(c.queues[:], func(queue *callQueue) bool { return queue.isStalled(now, progressTime) })
 	if isStalled {
 		c.selector.findMember(current).demotedUntil = now + stallDemotion
 	}
@@ -275,6 +280,7 @@ func (c *Channel) selectMember(now time.Duration) (member *node, mayWrite bool) 
 	}
 	if current != nil && (isStalled || c.selector.findMember(current).isSick || !c.selector.findMember(current).isUsable(now)) {
 		c.failoverCount = min(c.failoverCount+1, maxFailoverCount)
+		c.formerMembers[current] = now
 		// The streams of grants move too. They must not wait until the connection to a silent member times out.
 		c.retryCalls(func(call *Call) bool { return call.node != best && (call.isQueued || call.queue == &c.urgentCalls) })
 	} else if c.writes.inFlightCount > 0 {
@@ -286,6 +292,18 @@ func (c *Channel) selectMember(now time.Duration) (member *node, mayWrite bool) 
 		queue.restartWait(now)
 	}
 	return best, true
+}
+
+// stopAbandonedTransfers keeps such a transfer from taking half of a slow link from the attempt that replaces it.
+func (c *Channel) stopAbandonedTransfers(now time.Duration) {
+	for former, leaveTime := range c.formerMembers {
+		if now-leaveTime > formerMemberTime {
+			delete(c.formerMembers, former)
+		} else if former.getProgressTime() > leaveTime {
+			delete(c.formerMembers, former)
+			former.closeUnusedTransfer()
+		}
+	}
 }
 
 // runTimer takes the pool's mutex.

@@ -193,6 +193,9 @@ func (c *connection) readFrame(message proto.Message, maxBytes uint32) error {
 	}
 	var frame []byte
 	c.frameBytes, c.isInsideFrame = int(length), true
+	if c.frameBytes > max(segmentBytes, c.reader.Buffered()) {
+		c.progressTime.Store(c.lastReceiveTime.Load())
+	}
 	if size := headerBytes + int(length); size > bufferBytes {
 		frame = make([]byte, size)
 		_, err = io.ReadFull(c.reader, frame)

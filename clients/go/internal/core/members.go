@@ -179,6 +179,17 @@ func (m *member) isUsable(now time.Duration) bool {
 	return m.node.isResponsive(now) && now >= m.avoidedUntil
 }
 
+// getProgressTime covers all connections. They share the client's link, so a transfer on any can delay all.
+func (s *memberSelector) getProgressTime() time.Duration {
+	var latest time.Duration
+	for _, m := range s.members {
+		if m.node != nil {
+			latest = max(latest, m.node.getProgressTime())
+		}
+	}
+	return latest
+}
+
 // listMembers returns the members in the order of preference.
 func (s *memberSelector) listMembers(now time.Duration) []*member {
 	members := s.members

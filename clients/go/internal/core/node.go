@@ -182,6 +182,16 @@ func (n *node) getTransferTime(inFlightBytes int, now time.Duration) time.Durati
 	return segmentTime * time.Duration(min(inFlightBytes, segmentBytes)) / segmentBytes
 }
 
+// closeUnusedTransfer ends the connection unless a channel has chosen it. Nothing else stops a transfer.
+func (n *node) closeUnusedTransfer() {
+	for _, channel := range n.pool.channels {
+		if channel.member == n {
+			return
+		}
+	}
+	n.fail(newFailure(wire.FailureCode_UNAVAILABLE, "the connection carries an abandoned transfer"))
+}
+
 func (n *node) isSilent(now time.Duration) bool {
 	return !n.isReady || now-n.getLastReceiveTime() > n.getLateDelay()
 }

@@ -51,6 +51,9 @@ var errClosed = newFailure(wire.FailureCode_UNAVAILABLE, "the client is closed")
 
 // Pool holds the nodes of one client by address, and its channels by namespace.
 type Pool struct {
+	// RenewalPhase offsets the due times of renewals, in intervals. All sessions of the client share it.
+	RenewalPhase float64
+
 	tls        *TLSState
 	goroutines sync.WaitGroup
 
@@ -68,9 +71,10 @@ type Pool struct {
 // NewPool returns a pool that connects on demand. tls is nil for plain TCP.
 func NewPool(endpoints []string, tls *TLSState) *Pool {
 	p := &Pool{
-		tls:      tls,
-		nodes:    map[string]*node{},
-		channels: map[string]*Channel{},
+		RenewalPhase: rand.Float64(),
+		tls:          tls,
+		nodes:        map[string]*node{},
+		channels:     map[string]*Channel{},
 	}
 	for _, index := range rand.Perm(len(endpoints)) {
 		if p.nodes[endpoints[index]] == nil {

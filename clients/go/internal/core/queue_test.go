@@ -70,3 +70,27 @@ func TestStallCountsAcrossAbandonedCallsButNotBetweenThem(t *testing.T) {
 		t.Errorf("wait=%v at the second attempt, expected 300ms", queue.getWait(now))
 	}
 }
+
+func TestProgressOfATransferIsNoStall(t *testing.T) {
+	queue, now := newCallQueue(), getTime()
+	queue.recordAttemptStart(&Call{}, now)
+	progressTime := now + time.Minute
+	if queue.isStalled(progressTime+minStallTimeout, progressTime) || !queue.isStalled(progressTime+2*minStallTimeout, progressTime) {
+		t.Error("the stall timeout does not count from the latest progress")
+	}
+}
+
+func TestWindowCountsExpectedResponses(t *testing.T) {
+	queue, now := newCallQueue(), getTime()
+	queue.byteWindow.firstResponseBytes = firstReadResponseBytes
+	for range maxWindow {
+		queue.addCall(&Call{})
+	}
+	for call := queue.findSendable(now); call != nil; call = queue.findSendable(now) {
+		queue.recordAttemptStart(call, now)
+		call.node = &node{}
+	}
+	if queue.inFlightCount != minWindowBytes/firstReadResponseBytes {
+		t.Errorf("inFlightCount=%d before the first response", queue.inFlightCount)
+	}
+}

@@ -24,6 +24,8 @@ import { REGISTRATION, WriteQueue } from "./writes.js";
 const MAX_FAILOVER_COUNT = 6;
 /** How long the calls may lack a working member before any node is asked for the route. */
 const RESOLVE_DELAY_MS = 500;
+/** For this time after a failover, a transfer of the former member counts as an abandoned attempt. */
+const FORMER_MEMBER_MS = 3000;
 const FIRST_READ_RESPONSE_BYTES = 64 << 10;
 const KEY_HASHING_LEVEL = 4;
 
@@ -46,6 +48,8 @@ export class Channel {
   readonly #writes = new WriteQueue();
   readonly #queues = [this.#urgentCalls, this.#reads, this.#writes];
   readonly #establishedStreams = new Set<Call>();
+  /** The members that the calls have recently left in a failover, with its time. */
+  readonly #formerMembers = new Map<Node, number>();
   #isRegistering = false;
   #lastRefusal = "";
   /** The moves since the last response. They lengthen the silence before a ping. */
@@ -317,13 +321,16 @@ export class Channel {
    * flight, so that none is repeated. The caller sends no further writes meanwhile.
    */
   #selectMember({ members }: Group, now: number): Node | undefined {
+    this.#stopAbandonedTransfers(now);
     const current = this.member;
-    const isStalled = current && this.#queues.some((queue) => queue.isStalled(now, current.getProgressTime()));
+    const progressTime = members.getProgressTime();
+    const isStalled = this.#queues.some((queue) => queue.isStalled(now, progressTime));
     if (current && isStalled) members.recordStall(current, now);
     const best = members.selectMember(now);
     if (!best || best === current) return best;
     if (current && (isStalled || members.isSick(current) || !members.isUsable(current, now))) {
       this.#failoverCount = Math.min(this.#failoverCount + 1, MAX_FAILOVER_COUNT);
+      this.#formerMembers.set(current, now);
       // The streams of grants move too. They must not wait until the connection to a silent member times out.
       this.#retryCalls((call) => call.node !== best && (call.isQueued || call.queue === this.#urgentCalls));
     } else if (this.#writes.inFlightCount > 0) {
@@ -332,6 +339,18 @@ export class Channel {
     this.member = best;
     for (const queue of this.#queues) queue.restartWait(now);
     return best;
+  }
+
+  /** Such a transfer would take half of a slow link from the attempt that replaces it. */
+  #stopAbandonedTransfers(now: number): void {
+    for (const [node, leaveTime] of this.#formerMembers) {
+      if (now - leaveTime > FORMER_MEMBER_MS) {
+        this.#formerMembers.delete(node);
+      } else if (node.getProgressTime() > leaveTime) {
+        this.#formerMembers.delete(node);
+        node.closeUnusedTransfer();
+      }
+    }
   }
 
   #runTimer(): void {

@@ -114,6 +114,11 @@ export class MemberSelector {
     return !node.isResponsive(now) || !member || now < member.avoidedUntil || member.shouldBeLeft();
   }
 
+  /** The connections share the client's link, so a transfer on any can delay all. */
+  getProgressTime(): number {
+    return this.#members.reduce((time, { node }) => Math.max(time, node?.getProgressTime() ?? time), -Infinity);
+  }
+
   listPreferredNodes(now: number): Node[] {
     return this.#listPreferredMembers(now).flatMap(({ node }) => node ?? []);
   }

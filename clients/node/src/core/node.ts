@@ -157,6 +157,12 @@ export class Node implements ConnectionListener {
     return SEGMENT_MS * (this.isTransferring(now) ? 1 : Math.min(1, inFlightBytes / SEGMENT_BYTES));
   }
 
+  /** Ends the connection unless a channel has chosen it. Nothing else stops a transfer. */
+  closeUnusedTransfer(): void {
+    if ([...this.#pool.channels.values()].some((channel) => channel.member === this)) return;
+    this.onFailure(FailureCode.UNAVAILABLE, "the connection carries an abandoned transfer");
+  }
+
   isSilent(now: number): boolean {
     return now - this.#getLastReceiveTime() > this.getLateDelay();
   }

@@ -11,6 +11,8 @@ export class Pool {
   readonly endpoints: Node[] = [];
   readonly channels = new Map<string, Channel>();
   readonly handshakes = new HandshakeBackoff();
+  /** Offsets the due times of renewals, in intervals. All sessions of the client share it. */
+  readonly renewalPhase = Math.random();
   readonly tls: TlsState | undefined;
   clusterId = 0n;
   isClosed = false;

@@ -176,12 +176,15 @@ class CallQueue:
     def get_wait_seconds(self, now: float) -> float:
         return now - self._waiting_since if self.in_flight_count else 0
 
-    def is_stalled(self, now: float, progress_time: float) -> bool:
+    def is_stalled(self, now: float, get_progress_time: Callable[[], float]) -> bool:
         """Returns True if the member has answered no call of this queue for too long.
 
-        The time before `progress_time`, in which the calls were behind a transfer, is excluded.
+        The time up to the latest progress of a transfer, which can delay the calls, is excluded.
         """
-        return min(self.get_wait_seconds(now), now - progress_time) > self._get_stall_seconds(now)
+        stall_seconds = self._get_stall_seconds(now)
+        return (
+            self.get_wait_seconds(now) > stall_seconds and now - get_progress_time() > stall_seconds
+        )
 
     def restart_wait(self, now: float) -> None:
         """Ends the wait at a response or a move. After a long wait, the next may be longer."""

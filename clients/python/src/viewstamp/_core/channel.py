@@ -28,6 +28,9 @@ _TICK_SECONDS = 0.01
 
 _MAX_FAILOVER_COUNT = 6
 
+# For this time after a failover, a transfer of the former member counts as an abandoned attempt.
+_FORMER_MEMBER_SECONDS = 3
+
 # What a read is expected to return while no recent response tells more.
 _FIRST_READ_RESPONSE_BYTES = 64 << 10
 
@@ -80,6 +83,8 @@ class Channel:
         self._resolver: Resolver | None = None
         self._retired_group_id = 0
         self._member: Node | None = None
+        # The members that the calls have recently left in a failover, with its time.
+        self._former_members: dict[Node, float] = {}
         self._registration: UnaryCall | None = None
         self._last_refusal = ""
         # The moves since the last response. They lengthen the silence before a ping.
@@ -122,6 +127,7 @@ class Channel:
         self._fail_calls(self._list_calls(), proto.UNAVAILABLE, "the client is closed")
         for renewer in list(self.renewers):
             renewer.close()
+        self._stop_resolver()
         if self._timer is not None:
             self._timer.cancel()
 
@@ -278,11 +284,14 @@ class Channel:
         self._fail_calls([call], proto.UNSUPPORTED, message)
 
     def _select_member(self, now: float) -> Node | None:
+        if self._former_members:
+            self._stop_abandoned_transfers(now)
         selector, current = self.selector, self._member
         if selector is None:
             return None
-        progress_time = current.get_progress_time() if current else -math.inf
-        is_stalled = any(queue.is_stalled(now, progress_time) for queue in self._queues)
+        is_stalled = any(
+            queue.is_stalled(now, selector.get_progress_time) for queue in self._queues
+        )
         if current is not None and is_stalled:
             selector.demote_member(current, now)
         best = selector.select_member(now)
@@ -293,6 +302,7 @@ class Channel:
             is_stalled or current in selector.sick_members or not selector.is_usable(current, now)
         ):
             self._failover_count = min(self._failover_count + 1, _MAX_FAILOVER_COUNT)
+            self._former_members[current] = now
             # The grants must not wait until the connection to a silent member times out.
             self._retry_calls(
                 call
@@ -308,6 +318,18 @@ class Channel:
         for queue in self._queues:
             queue.restart_wait(now)
         return best
+
+    def _stop_abandoned_transfers(self, now: float) -> None:
+        """Such a transfer would take half of a slow link from the attempt that replaces it."""
+        former_members = self._former_members
+        self._former_members = {
+            node: leave_time
+            for node, leave_time in former_members.items()
+            if node.get_progress_time() <= leave_time and now - leave_time <= _FORMER_MEMBER_SECONDS
+        }
+        for node, leave_time in former_members.items():
+            if node.get_progress_time() > leave_time >= now - _FORMER_MEMBER_SECONDS:
+                node.close_unused_transfer()
 
     def _run_timer(self) -> None:
         self._timer = None
@@ -383,7 +405,7 @@ class Channel:
             self.selector.record_refusal(node.owner, now, failure.retry_delay_millis / 1000)
             if failure.code == proto.NOT_PRIMARY:
                 self.selector.record_redirect(node.owner, now)
-            self._offer_route(failure.route)
+            self.offer_route(failure.route)
 
     def _handle_failure(
         self, queue: CallQueue, call: Call, member: Node, failure: proto.Failure
@@ -490,7 +512,7 @@ class Channel:
         """Leaves a replaced primary that is not `sender`, because it may be paused."""
         selector = self.selector
         former = selector.find_primary() if selector else None
-        self._offer_route(route)
+        self.offer_route(route)
         if selector and former and former not in (sender, selector.find_primary()):
             now = clock.get_time()
             selector.demote_member(former, now)
@@ -501,7 +523,7 @@ class Channel:
                 if call.node is former and (call.is_stream or is_silent)
             )
 
-    def _offer_route(self, route: proto.Route) -> None:
+    def offer_route(self, route: proto.Route) -> None:
         is_current_group = route.group_id == self.group_id != 0
         if not is_current_group:
             if route.namespace != self.namespace or route.group_id <= max(
@@ -521,6 +543,8 @@ class Channel:
     def _retire_group(self) -> None:
         message = self.describe_group_end()
         self._stop_resolver()
+        for renewer in list(self.renewers):
+            renewer.close()
         self._retired_group_id, self.group_id = self.group_id, 0
         self.selector = self._member = None
         self._discard_client_id(proto.NAMESPACE_NOT_FOUND, message)
@@ -541,7 +565,7 @@ class Channel:
             request = proto.ResolveRequest(
                 namespace=self.namespace, retired_group_id=self._retired_group_id
             )
-            self._resolver = Resolver(request, nodes, self._offer_route, self._on_resolve_failure)
+            self._resolver = Resolver(request, nodes, self.offer_route, self._on_resolve_failure)
         self._resolver.poll(now)
 
     def _stop_resolver(self) -> None:

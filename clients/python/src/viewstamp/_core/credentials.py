@@ -1,5 +1,6 @@
 """The files of a client's TLS settings and access token, and the check of a node's certificate."""
 
+import copy
 import logging
 import os
 import re
@@ -51,6 +52,13 @@ class Credentials:
             self._token_file = None
         self._read_revocation_list()
         self._read_certificates()
+
+    def create_copy(self) -> "Credentials":
+        """Returns credentials that another thread can use beside these."""
+        other = copy.copy(self)
+        other.revoked_serial_numbers = set(self.revoked_serial_numbers)
+        other._logged_problems = {}
+        return other
 
     def reload_files(self) -> ssl.SSLContext:
         """Returns a context that checks no name, so each connection needs `check_certificate`."""

@@ -121,6 +121,10 @@ class MemberSelector:
             or self.should_leave(node)
         )
 
+    def get_progress_time(self) -> float:
+        """The connections share the client's link, so a transfer on any can delay all."""
+        return max((node.get_progress_time() for node in self.members), default=-math.inf)
+
     def has_recent_refusal(self) -> bool:
         return self._refusal_count > 0
 

@@ -97,12 +97,21 @@ class NodePool:
         self.cluster_id = 0
         self.handshakes = HandshakeBackoff()
         self.listeners: list[NodeListener] = []
+        # Offsets the due times of renewals, in intervals. All sessions of the client share it.
+        self.renewal_phase = random.random()
         self.pid = os.getpid()
         self.is_closed = False
         self._loop: asyncio.AbstractEventLoop | None = None
         self._nodes: dict[str, Node] = {}
         self.endpoints = [self.get_node(address) for address in endpoints]
         random.shuffle(self.endpoints)
+
+    def create_copy(self) -> "NodePool":
+        """Returns a pool without connections for the same cluster, for another event loop."""
+        credentials = self.credentials and self.credentials.create_copy()
+        other = NodePool([node.address for node in self.endpoints], credentials)
+        other.cluster_id = self.cluster_id
+        return other
 
     def get_node(self, address: str) -> "Node":
         if address not in self._nodes:
@@ -231,6 +240,11 @@ class Node:
         if self.is_transferring(now):
             return _SEGMENT_SECONDS
         return _SEGMENT_SECONDS * min(1, in_flight_bytes / SEGMENT_BYTES)
+
+    def close_unused_transfer(self) -> None:
+        """Ends the connection unless a channel has chosen it. Nothing else stops a transfer."""
+        if not any(listener.uses_node(self) for listener in self._pool.listeners):
+            self._fail(proto.UNAVAILABLE, "the connection carries an abandoned transfer")
 
     def is_silent(self, now: float) -> bool:
         connection = self._connection

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import math
+import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any, TypeVar
@@ -32,7 +33,7 @@ T = TypeVar("T")
 DRIFT_MARGIN_FRACTION = 0.1
 
 # The event loop's timers do not count a suspension of the host, so no sleep is longer than this.
-_MAX_SLEEP_SECONDS = 0.25
+MAX_SLEEP_SECONDS = 0.25
 
 # Between the renewals of a session whose shard loads do not fit into one.
 _LOAD_REPORT_DELAY_SECONDS = 0.1
@@ -59,7 +60,7 @@ class Lease:
         self.group_id = group_id
         self.reference = proto.SessionRef(session_id=info.session_id, generation=info.generation)
         self.ttl = info.ttl_millis / 1000
-        self.deadline = first_send_time + self.ttl * (1 - DRIFT_MARGIN_FRACTION)
+        self.deadline = self._compute_deadline(first_send_time)
         # True from the start of a close, which may keep shards until their successors are prepared.
         self.is_closing = False
         # Set once no grant may be valid: before `close_session`, or when the session has ended.
@@ -76,13 +77,19 @@ class Lease:
         self.accepts_resign_shards = False
         self.loads = LoadCursor(info.session_id)
         self.end_listeners: list[Callable[[], None]] = []
+        # When the event loop has last run the timer. A gap of `stall_seconds` is a stall.
+        self.timer_time = clock.get_time()
+        self.stall_seconds = self.ttl / 6
+        # Called at the end of a stall.
+        self.stall_listener: Callable[[], None] | None = None
+        self._deadline_lock = threading.Lock()
         self._end_message = "it was closed"
         # Set if the session has ended locally while the cluster may still have it.
         self._abandon_message: str | None = None
         self._calls: set[UnaryCall] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._renewer = Renewer(channel, self.ttl)
-        self._due_time = first_send_time + self.ttl / 3
+        self._due_time = self._find_due_time(first_send_time)
         self._load_report_time = math.inf
         self._timer = asyncio.get_running_loop().call_later(0, self._run_timer)
         channel.group_end_listeners.add(self.end)
@@ -160,6 +167,19 @@ class Lease:
             self._calls.remove(call)
             self.channel.cancel_call(call)
 
+    def create_renewal(self) -> proto.Request:
+        request = proto.Request(group_id=self.group_id)
+        request.renew_sessions.sessions.append(self.reference)
+        return request
+
+    def try_extend_deadline(self, send_time: float) -> bool:
+        """Returns False if the deadline has passed. Callable from any thread."""
+        with self._deadline_lock:
+            if self.deadline <= clock.get_time():
+                return False
+            self.deadline = max(self.deadline, self._compute_deadline(send_time))
+            return True
+
     def stop_leading(self, reason: LossReason) -> None:
         self.stop_reason = self.stop_reason or reason
         self._report_loss(self.stop_reason)
@@ -209,6 +229,9 @@ class Lease:
             self.end(self.channel.describe_group_end())
             return
         now = clock.get_time()
+        if now - self.timer_time >= self.stall_seconds and self.stall_listener is not None:
+            self.stall_listener()
+        self.timer_time = now
         if now >= min(self._due_time, self._load_report_time):
             self._renew_session(now)
         self._schedule_timer(now)
@@ -216,20 +239,25 @@ class Lease:
             self._report_loss(LossReason.DEADLINE_PASSED)
 
     def _schedule_timer(self, now: float) -> None:
-        end_time = min(self._due_time, self._load_report_time, now + _MAX_SLEEP_SECONDS)
+        sleep_seconds = min(MAX_SLEEP_SECONDS, self.stall_seconds / 2)
+        end_time = min(self._due_time, self._load_report_time, self.timer_time + sleep_seconds)
         if self.deadline > now:
             end_time = min(end_time, self.deadline)
         self._timer.cancel()
         self._timer = asyncio.get_running_loop().call_later(end_time - now, self._run_timer)
 
+    def _find_due_time(self, now: float) -> float:
+        """Returns the first due time after `now`."""
+        interval_seconds, phase = self.ttl / 3, self.channel.pool.renewal_phase
+        return (math.floor(now / interval_seconds - phase + 1e-6) + 1 + phase) * interval_seconds
+
     def _renew_session(self, now: float) -> None:
         due_time = min(self._due_time, now)
         if now >= self._due_time:
             # A late timer sends one renewal, not the missed ones.
-            self._due_time = now + self.ttl / 3 - (now - due_time) % (self.ttl / 3)
+            self._due_time = self._find_due_time(now)
         self._load_report_time = math.inf
-        request = proto.Request(group_id=self.group_id)
-        request.renew_sessions.sessions.append(self.reference)
+        request = self.create_renewal()
         request.renew_sessions.shard_loads.extend(self.loads.take_reports())
         self._renewer.start_renewal(request, due_time, partial(self._on_renewed, now))
 
@@ -242,12 +270,15 @@ class Lease:
             self._schedule_timer(clock.get_time())
         self._extend_deadline(send_time)
 
+    def _compute_deadline(self, send_time: float) -> float:
+        return send_time + self.ttl * (1 - DRIFT_MARGIN_FRACTION)
+
     def _extend_deadline(self, send_time: float) -> None:
         # A deadline that has passed unnoticed, as in a blocked event loop, still ends its grants.
-        has_passed = self.deadline <= clock.get_time()
+        has_passed = not self.try_extend_deadline(send_time)
         if has_passed:
             self._report_loss(LossReason.DEADLINE_PASSED)
-        self.deadline = send_time + self.ttl * (1 - DRIFT_MARGIN_FRACTION)
+            self.deadline = max(self.deadline, self._compute_deadline(send_time))
         if has_passed or self.lateness.is_late:
             self.lateness.record_acknowledgement(clock.get_time(), self.deadline)
             for listener in list(self.recovery_listeners):

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from viewstamp.aio._executor import CallbackExecutor, LoopExecutor
 from viewstamp.aio._lease import Lease
 from viewstamp.aio._process import ProcessRecord
+from viewstamp.aio._stall_guard import StallGuard
 from viewstamp.shards import ShardListener, ShardOptions
 
 # A namespace, a shard set and a shard.
@@ -29,7 +30,9 @@ class Worker:
 class ShardRegistry:
     """The state that the memberships of all sessions of one client share."""
 
-    def __init__(self) -> None:
+    def __init__(self, stall_guard: StallGuard | None = None) -> None:
+        # The blocking client removes it, because its event loop runs no code of the application.
+        self.stall_guard = stall_guard
         # The blocking client replaces it before the first join.
         self.executor: CallbackExecutor = LoopExecutor()
         self.is_client_closing = False

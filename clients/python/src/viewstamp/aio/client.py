@@ -13,6 +13,7 @@ from viewstamp._core.nodes import NodePool
 from viewstamp._core.tasks import InternalTask
 from viewstamp.aio._lease import is_in_shard_callback
 from viewstamp.aio._registry import ShardRegistry
+from viewstamp.aio._stall_guard import StallGuard
 from viewstamp.aio.namespace import Namespace
 from viewstamp.aio.session import Session
 from viewstamp.errors import InvalidArgumentError
@@ -32,7 +33,7 @@ class Client:
         self._timeout = timeout
         self._channels: dict[str, Channel] = {}
         self._sessions: set[Session] = set()
-        self._registry = ShardRegistry()
+        self._registry = ShardRegistry(StallGuard(pool))
         self._close_task: asyncio.Task[None] | None = None
 
     def get_namespace(self, name: str) -> Namespace:
@@ -67,6 +68,8 @@ class Client:
         for channel in self._channels.values():
             channel.close()
         self._pool.close()
+        if self._registry.stall_guard is not None:
+            self._registry.stall_guard.close()
         if self._registrar is not None:
             self._registrar.close()
 

@@ -174,6 +174,8 @@ class Namespace:
         call = self._start_call(request)
         info = (await call.future).write.session
         lease = Lease(self._channel, call.group_id, info, first_send_time)
+        if self._registry.stall_guard is not None:
+            self._registry.stall_guard.add_lease(lease)
         if self._registrar is not None:
             registration = self._registrar.register_session(
                 self.name, call.group_id, lease.reference, secret

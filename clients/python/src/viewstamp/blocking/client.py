@@ -137,6 +137,7 @@ class Client:
     def __init__(self, delegate: aio.Client) -> None:
         self._runner = LoopRunner()
         delegate._registry.executor = self._runner.executor
+        delegate._registry.stall_guard = None
         self._delegate = delegate
 
     def get_namespace(self, name: str) -> Namespace:
