@@ -37,18 +37,11 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | A large scale-out can cost live workers their grants | `SetPlanner` starts 1,024 handoffs every 20 ms, without regard to those in flight. | `LateRenewalTest.scaleOutCostsNoGrant` |
 | Heavy packet loss causes view changes and lost grants | A probe's deadline is shorter than a TCP retransmission. | None: the simulator has no random packet loss, and real loss gives no certain result. |
 | A starved node just after a rolling restart can cost grants | Restarted nodes take primaries and clients while they still compile their code. | None: the simulator has no compiler. |
-| Go, Python, Node: write bursts fail on slow links | At least 1 MiB may be in flight. A renewal behind it counts as a stall, and each move sends all calls again. | `test_slow_paths.py::test_burst_of_puts_that_fits_the_timeout_succeeds_and_costs_no_grant` |
-| Go, Python, Node: read bursts on slow links cost grants | The window counts only the bytes of requests. Moves repeat the reads, and abandoned responses still arrive. | `test_slow_paths.py::test_burst_of_gets_costs_no_grant_and_blocks_no_later_call` |
-| Go, Python, Node: a large call fails on a slow link | The stall check ignores arriving bytes and `upload_progress`. | `test_slow_paths.py::test_large_put_succeeds_on_a_slow_link` |
-| Python, Node: repeated event loop stalls below half the TTL cost grants | A renewal takes several iterations of the event loop, and pings are timed from their queueing. | `test_slow_paths.py::test_event_loop_steps_far_below_half_the_ttl_cost_no_grant` |
 
 ## Limits of the tests
 
 - The simulated pause and scale-out use 30 workers on nodes that are 600 times slower. At a factor of 700, one joining worker also cost grants.
 - The pause, the scale-out, the backoff and the resumed node do not show in every simulated cluster; the pause and the backoff show in about half. Their tests try several clusters, and end at the first failure.
-- Only Python has tests of the client bugs. They use fake nodes and virtual time, which the Go and Node tests lack.
-- On node processes at 10 Mbit/s, the burst of puts no longer cost a grant in one rerun, but Go and Python still failed 47% and 69% of them. The test uses 100 KB/s.
-  The burst of gets cost Go and Node their grants, but not Python.
 
 ## Bugs that no longer show
 
