@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the previous version stays in use.
  */
 public final class ClientTls {
-    private static final HandshakeScheduler HANDSHAKE_SCHEDULER =
-            new HandshakeScheduler("viewstamp-client-handshake", Integer.MAX_VALUE);
+    private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake");
     private static final int MAX_HANDSHAKES_PER_NODE = 64;
     private static final HandshakeLimiter HANDSHAKE_LIMITER = new HandshakeLimiter(MAX_HANDSHAKES_PER_NODE);
 

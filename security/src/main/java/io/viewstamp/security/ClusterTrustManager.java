@@ -2,6 +2,7 @@ package io.viewstamp.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -10,6 +11,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -27,7 +29,7 @@ final class ClusterTrustManager implements X509TrustManager {
     private volatile Anchors anchors;
 
     /** PKIX ignores the validity period of a trust anchor, so {@code delegate} gets only the CAs that are valid. */
-    private record Anchors(List<X509Certificate> certificates, X509TrustManager delegate) {}
+    private record Anchors(List<X509Certificate> certificates, X509TrustManager delegate, ChainCache cache) {}
 
     ClusterTrustManager(Path caFile, byte[] content) throws IOException {
         this(caFile, content, Set.of());
@@ -52,7 +54,7 @@ final class ClusterTrustManager implements X509TrustManager {
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(store);
-            return new Anchors(certificates, (X509TrustManager) factory.getTrustManagers()[0]);
+            return new Anchors(certificates, (X509TrustManager) factory.getTrustManagers()[0], new ChainCache());
         } catch (GeneralSecurityException | IOException e) {
             throw new CertificateException(e.getMessage(), e);
         }
@@ -69,21 +71,30 @@ final class ClusterTrustManager implements X509TrustManager {
     }
 
     void verifyServer(X509Certificate[] chain) throws CertificateException {
-        Identity identity = verifyChain(chain, true);
+        VerifiedChain verified = verifyChain(chain, true);
+        Identity identity = verified.identity();
         if (identity.kind() != Identity.Kind.NODE) {
             throw new CertificateException("the server has the certificate of " + identity + ", not of a node");
         }
-        for (X509Certificate certificate : appendIssuers(List.of(chain))) {
-            if (revokedSerialNumbers.contains(certificate.getSerialNumber())) {
-                throw new CertificateException(
-                        "the certificate of %s is revoked: the revocation list has serial number %X"
-                                .formatted(identity, certificate.getSerialNumber()));
-            }
+        Optional<BigInteger> revoked = verified.findRevokedSerialNumber(revokedSerialNumbers);
+        if (revoked.isPresent()) {
+            throw new CertificateException("the certificate of %s is revoked: the revocation list has serial number %X"
+                    .formatted(identity, revoked.get()));
         }
     }
 
-    /** Returns the holder of a chain that is valid now, for the given side of a connection. */
-    Identity verifyChain(X509Certificate[] chain, boolean asServer) throws CertificateException {
+    /** Throws unless {@code chain} is valid now, for the given side of a connection. Does not check for revocation. */
+    VerifiedChain verifyChain(X509Certificate[] chain, boolean asServer) throws CertificateException {
+        ByteBuffer key = ChainCache.computeKey(chain, asServer);
+        Anchors current = anchors;
+        VerifiedChain known = current.certificates().equals(listValidAuthorities())
+                ? current.cache().findChain(key, Instant.now())
+                : null;
+        return known != null ? known : validateChain(chain, asServer, key);
+    }
+
+    private VerifiedChain validateChain(X509Certificate[] chain, boolean asServer, ByteBuffer key)
+            throws CertificateException {
         Identity identity = Identity.fromCertificate(chain[0]);
         try {
             chain[0].checkValidity();
@@ -95,23 +106,28 @@ final class ClusterTrustManager implements X509TrustManager {
                     e);
         }
         try {
-            X509TrustManager delegate = getDelegate();
+            Anchors current = updateAnchors();
             if (asServer) {
-                delegate.checkServerTrusted(chain, AUTHENTICATION_TYPE);
+                current.delegate().checkServerTrusted(chain, AUTHENTICATION_TYPE);
             } else {
-                delegate.checkClientTrusted(chain, AUTHENTICATION_TYPE);
+                current.delegate().checkClientTrusted(chain, AUTHENTICATION_TYPE);
             }
+            VerifiedChain verified = VerifiedChain.fromCertificates(identity, appendIssuers(chain, current));
+            current.cache().addChain(key, verified);
+            return verified;
         } catch (CertificateException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw new CertificateException(
                     "the CA file does not validate the certificate of " + identity + ": " + cause.getMessage(), e);
         }
-        return identity;
     }
 
-    private X509TrustManager getDelegate() throws CertificateException {
-        List<X509Certificate> valid =
-                authorities.stream().filter(ClusterTrustManager::isValidNow).toList();
+    private List<X509Certificate> listValidAuthorities() {
+        return authorities.stream().filter(ClusterTrustManager::isValidNow).toList();
+    }
+
+    private Anchors updateAnchors() throws CertificateException {
+        List<X509Certificate> valid = listValidAuthorities();
         if (valid.isEmpty()) {
             X509Certificate first = authorities.get(0);
             throw new CertificateException(
@@ -123,20 +139,19 @@ final class ClusterTrustManager implements X509TrustManager {
             current = createAnchors(valid);
             anchors = current;
         }
-        return current.delegate();
+        return current;
     }
 
     /**
      * Returns a verified {@code chain} and the valid CAs above it, which its holder need not present. Their revocation or
      * expiry applies to the holder.
      */
-    List<X509Certificate> appendIssuers(List<X509Certificate> chain) {
-        List<X509Certificate> certificates = new ArrayList<>(chain);
+    private List<X509Certificate> appendIssuers(X509Certificate[] chain, Anchors validAnchors) {
+        List<X509Certificate> certificates = new ArrayList<>(List.of(chain));
         for (int index = 0; index < certificates.size(); index++) {
-            for (X509Certificate authority : authorities) {
+            for (X509Certificate authority : validAnchors.certificates()) {
                 // The only CA is the anchor of every verified chain, which saves a check of a signature.
                 if (!certificates.contains(authority)
-                        && isValidNow(authority)
                         && (authorities.size() == 1 || isIssuer(authority, certificates.get(index)))) {
                     certificates.add(authority);
                 }

@@ -6,15 +6,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -26,15 +23,12 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the slow steps of TLS handshakes off the event loops, where a burst of connections would delay all others: the
- * validation of certificates, and with the JDK's TLS all other cryptography too.
+ * Runs the slow steps of TLS handshakes off the event loops, where a burst of connections would delay all others. Those
+ * are the validation of certificates and all cryptography of an accepted connection.
  *
  * <p>In arrival order, a backlog longer than the handshake timeout lets every handshake start and none finish, and the
  * retries sustain that backlog. So started handshakes come first, a long backlog is served from its newest end, and the
  * tasks of closed channels are dropped. An open channel has at most one task. See journal/decisions/security.md.
- *
- * <p>BoringSSL does its cryptography on the event loop, after a task. So only a few tasks may be ahead of a node's loops,
- * which bounds the delay of an iteration and keeps the backlog here. See journal/experiments/boringssl.md.
  *
  * <p>After a restart of all nodes, no group serves until the nodes are connected, so a handshake that offers
  * {@link #PEER_PROTOCOL_NAME} counts as started. See journal/experiments/restart-time.md.
@@ -52,11 +46,14 @@ final class HandshakeScheduler {
 
     private static final int THREAD_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
-    /** A task is active from its start until its event loop has continued the handshake and polled its sockets again. */
-    static final int NODE_MAX_ACTIVE_TASK_COUNT = Math.max(32, 8 * THREAD_COUNT);
-
     /** Far below the 10 s after which a node closes an unauthenticated connection. */
     private static final long MAX_IN_ORDER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /**
+     * A listener closes its oldest pending connection at a limit of 128 or more. Near that limit, a handshake that started
+     * from the old end would be the next one to be closed.
+     */
+    static final int MAX_IN_ORDER_TASK_COUNT = 64;
 
     /** Input is buffered while a task waits. This allows for the requests that a gRPC client sends before any answer. */
     private static final int MAX_BUFFERED_INPUT_BYTES = 256 * 1024;
@@ -64,24 +61,21 @@ final class HandshakeScheduler {
     private record Task(Runnable action, long queuedNanos) {}
 
     private final Executor threads;
-    private final int maxActiveTaskCount;
     private final LongSupplier nanoClock;
 
     // By sequence number.
     private final TreeMap<Long, Task> firstTasks = new TreeMap<>();
     private final TreeMap<Long, Task> priorityTasks = new TreeMap<>();
 
-    private final Set<Long> activeSequences = new HashSet<>();
     private long lastSequence;
     private boolean areFirstTasksPaused;
 
     /** Uses daemon threads, which end when idle. */
-    HandshakeScheduler(String threadName, int maxActiveTaskCount) {
-        this(createThreadPool(threadName), System::nanoTime, maxActiveTaskCount);
+    HandshakeScheduler(String threadName) {
+        this(createThreadPool(threadName), System::nanoTime);
     }
 
-    HandshakeScheduler(Executor threads, LongSupplier nanoClock, int maxActiveTaskCount) {
-        this.maxActiveTaskCount = maxActiveTaskCount;
+    HandshakeScheduler(Executor threads, LongSupplier nanoClock) {
         this.threads = threads;
         this.nanoClock = nanoClock;
     }
@@ -103,8 +97,7 @@ final class HandshakeScheduler {
     /** Appends a TLS handler to {@code channel}. With {@code prioritized}, its handshake counts as started at once. */
     @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports the outcome.
     SslHandler addTlsHandler(Channel channel, SslContext tlsContext, boolean prioritized) {
-        ChannelExecutor executor =
-                new ChannelExecutor(prioritized, action -> runInNextIteration(channel.eventLoop(), action));
+        ChannelExecutor executor = new ChannelExecutor(prioritized);
         SslHandler handler = new SslHandler(tlsContext.newEngine(channel.alloc()), executor) {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
@@ -151,12 +144,6 @@ final class HandshakeScheduler {
         return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(PEER_PROTOCOL_BYTES), hello) >= 0;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A loop that cancels the action has closed its channels.
-    private static void runInNextIteration(EventLoop loop, Runnable action) {
-        // Scheduled from another thread, the action would run in the loop's current batch of tasks.
-        loop.execute(() -> loop.schedule(action, 0, TimeUnit.NANOSECONDS));
-    }
-
     /** While {@code paused}, only started handshakes and those of peers continue. */
     void setFirstTasksPaused(boolean paused) {
         synchronized (this) {
@@ -167,72 +154,47 @@ final class HandshakeScheduler {
 
     private void runTasks() {
         for (Task task = pollTask(); task != null; task = pollTask()) {
-            task.action().run();
+            try {
+                task.action().run();
+            } catch (RejectedExecutionException e) {
+                // The channel's event loop has shut down.
+            }
         }
     }
 
     private synchronized @Nullable Task pollTask() {
-        if (activeSequences.size() >= maxActiveTaskCount) {
-            return null;
-        }
         Map.Entry<Long, Task> entry = priorityTasks.pollFirstEntry();
         if (entry == null && !areFirstTasksPaused && !firstTasks.isEmpty()) {
             long waitNanos =
                     nanoClock.getAsLong() - firstTasks.firstEntry().getValue().queuedNanos();
-            entry = waitNanos > MAX_IN_ORDER_WAIT_NANOS ? firstTasks.pollLastEntry() : firstTasks.pollFirstEntry();
+            boolean isBacklogLong = waitNanos > MAX_IN_ORDER_WAIT_NANOS || firstTasks.size() > MAX_IN_ORDER_TASK_COUNT;
+            entry = isBacklogLong ? firstTasks.pollLastEntry() : firstTasks.pollFirstEntry();
         }
-        if (entry == null) {
-            return null;
-        }
-        activeSequences.add(entry.getKey());
-        return entry.getValue();
-    }
-
-    private synchronized void finishTask(long sequence) {
-        if (activeSequences.remove(sequence) && !(firstTasks.isEmpty() && priorityTasks.isEmpty())) {
-            threads.execute(this::runTasks);
-        }
+        return entry == null ? null : entry.getValue();
     }
 
     /** Queues the delegated tasks of one channel's TLS engine. Used on that channel's event loop. */
     final class ChannelExecutor implements Executor {
-        private final Executor nextIteration;
         private boolean prioritized;
         private long sequence;
 
-        /** {@code nextIteration} runs an action on the event loop, after the loop has polled its sockets. */
-        ChannelExecutor(boolean prioritized, Executor nextIteration) {
-            this.nextIteration = nextIteration;
+        ChannelExecutor(boolean prioritized) {
             this.prioritized = prioritized;
         }
 
         @Override
         public void execute(Runnable action) {
             synchronized (HandshakeScheduler.this) {
-                activeSequences.remove(sequence);
-                long newSequence = ++lastSequence;
-                sequence = newSequence;
-                (prioritized ? priorityTasks : firstTasks)
-                        .put(sequence, new Task(() -> runTask(action, newSequence), nanoClock.getAsLong()));
+                sequence = ++lastSequence;
+                (prioritized ? priorityTasks : firstTasks).put(sequence, new Task(action, nanoClock.getAsLong()));
             }
             prioritized = true;
             threads.execute(HandshakeScheduler.this::runTasks);
         }
 
-        private void runTask(Runnable action, long taskSequence) {
-            try {
-                action.run();
-                nextIteration.execute(() -> finishTask(taskSequence));
-            } catch (RejectedExecutionException e) {
-                // The event loop has shut down.
-                finishTask(taskSequence);
-            }
-        }
-
         /** Returns true if a task was queued. */
         boolean cancelTask() {
             synchronized (HandshakeScheduler.this) {
-                finishTask(sequence);
                 return firstTasks.remove(sequence) != null || priorityTasks.remove(sequence) != null;
             }
         }

@@ -38,13 +38,15 @@ record NodeCredentials(
         ClusterTrustManager trustManager = new ClusterTrustManager(files.caFile(), contents[0]);
         List<X509Certificate> chain = Pem.parseCertificates(files.certificateFile(), contents[1]);
         PrivateKey key = Pem.parsePrivateKey(files.keyFile(), contents[2], chain.get(0));
+        VerifiedChain verified;
         try {
-            for (boolean asServer : List.of(false, true)) {
-                Identity identity = trustManager.verifyChain(chain.toArray(X509Certificate[]::new), asServer);
-                if (!identity.equals(new Identity(Identity.Kind.NODE, nodeName))) {
-                    throw new CertificateException("it is the certificate of " + identity + ", not node " + nodeName);
-                }
+            X509Certificate[] certificates = chain.toArray(X509Certificate[]::new);
+            verified = trustManager.verifyChain(certificates, false);
+            if (!verified.identity().equals(new Identity(Identity.Kind.NODE, nodeName))) {
+                throw new CertificateException(
+                        "it is the certificate of " + verified.identity() + ", not node " + nodeName);
             }
+            trustManager.verifyChain(certificates, true);
         } catch (CertificateException e) {
             throw new IOException("cannot use " + files.certificateFile() + ": " + e.getMessage(), e);
         }
@@ -55,7 +57,7 @@ record NodeCredentials(
         return new NodeCredentials(
                 trustManager,
                 chain.get(0),
-                Verifier.findExpiry(trustManager.appendIssuers(chain)),
+                verified.expiry(),
                 createOutboundContext(trustManager, key, chain),
                 inbound.build(),
                 // gRPC offers only HTTP/2. A client that offers both, such as curl, needs the JSON gateway.

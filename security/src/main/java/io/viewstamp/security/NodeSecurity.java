@@ -71,8 +71,7 @@ public final class NodeSecurity implements AutoCloseable {
         verifier = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         checkExecutor =
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-access", true));
-        handshakeScheduler =
-                new HandshakeScheduler(nodeName + "-handshake", HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
+        handshakeScheduler = new HandshakeScheduler(nodeName + "-handshake");
     }
 
     private ClientTls.Context createClientContext() throws IOException {

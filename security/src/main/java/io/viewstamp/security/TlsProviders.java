@@ -1,6 +1,8 @@
 package io.viewstamp.security;
 
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.security.PublicKey;
@@ -22,6 +24,10 @@ final class TlsProviders {
                 // The store exists only in memory. PKCS12 would run a key derivation to write it and to read it.
                 .keyStoreType("JKS")
                 .protocols("TLSv1.3")
+                // Netty would run zlib on the chain in each handshake, which saves a few dozen bytes.
+                .option(
+                        OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                        OpenSslCertificateCompressionConfig.newBuilder().build())
                 .trustManager(trustManager);
     }
 

@@ -3,8 +3,6 @@ package io.viewstamp.security;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Judges credentials by one version of the CA file and of the access file. */
@@ -18,8 +16,9 @@ record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
 
     /** Either argument may be empty. With both, the certificate must be valid, and the token selects the client. */
     Grant verifyCredentials(X509Certificate[] chain, String token) throws AuthenticationException {
-        Identity identity = chain.length == 0 ? null : verifyCertificate(chain);
-        Instant expiry = findExpiry(trustManager.appendIssuers(List.of(chain)));
+        VerifiedChain verified = chain.length == 0 ? null : verifyCertificate(chain);
+        Identity identity = verified == null ? null : verified.identity();
+        Instant expiry = verified == null ? Instant.MAX : verified.expiry();
         if (!token.isEmpty()) {
             AccessPolicy.Token known = verifyToken(token);
             return new Grant(this, null, known.principal(), known.expiry().isBefore(expiry) ? known.expiry() : expiry);
@@ -36,24 +35,14 @@ record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
         return new Grant(this, identity, principal, expiry);
     }
 
-    /** Returns the time at which the first certificate of {@code chain} expires. */
-    static Instant findExpiry(List<X509Certificate> chain) {
-        return chain.stream()
-                .map(certificate -> certificate.getNotAfter().toInstant())
-                .min(Comparator.naturalOrder())
-                .orElse(Instant.MAX);
-    }
-
     /** The handshake's own check is not enough: a resumed session skips it, and the CA file can change. */
-    private Identity verifyCertificate(X509Certificate[] chain) throws AuthenticationException {
+    private VerifiedChain verifyCertificate(X509Certificate[] chain) throws AuthenticationException {
         try {
-            Identity identity = trustManager.verifyChain(chain, false);
-            for (X509Certificate certificate : trustManager.appendIssuers(List.of(chain))) {
-                if (policy.revokedSerialNumbers().contains(certificate.getSerialNumber())) {
-                    throw new AuthenticationException("the certificate of " + identity + " is revoked");
-                }
+            VerifiedChain verified = trustManager.verifyChain(chain, false);
+            if (verified.findRevokedSerialNumber(policy.revokedSerialNumbers()).isPresent()) {
+                throw new AuthenticationException("the certificate of " + verified.identity() + " is revoked");
             }
-            return identity;
+            return verified;
         } catch (CertificateException e) {
             throw new AuthenticationException(String.valueOf(e.getMessage()));
         }

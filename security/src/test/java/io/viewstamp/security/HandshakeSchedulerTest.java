@@ -16,13 +16,11 @@ import org.junit.jupiter.api.Test;
 class HandshakeSchedulerTest {
     private final List<Runnable> submissions = new ArrayList<>();
     private final List<String> order = new ArrayList<>();
-    private final List<Runnable> loopTasks = new ArrayList<>();
     private long nowNanos;
-    private final HandshakeScheduler scheduler =
-            new HandshakeScheduler(submissions::add, () -> nowNanos, HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
+    private final HandshakeScheduler scheduler = new HandshakeScheduler(submissions::add, () -> nowNanos);
 
     private HandshakeScheduler.ChannelExecutor startHandshake(String name, boolean prioritized) {
-        HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized, loopTasks::add);
+        HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized);
         executor.execute(() -> order.add(name));
         return executor;
     }
@@ -51,25 +49,43 @@ class HandshakeSchedulerTest {
         assertThat(order).containsExactly("newer", "older");
     }
 
+    /** Four connections arrive during each task, and each displaces the oldest pending one. */
     @Test
-    void tasksWaitUntilAnEventLoopCatchesUpOrAChannelCloses() {
-        int limit = HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT;
-        HandshakeScheduler.ChannelExecutor first = startHandshake("first", false);
-        for (int index = 0; index < 2 * limit; index++) {
-            startHandshake("other", false);
+    void startedHandshakeIsNotTheNextToBeDisplaced() {
+        int maxPendingCount = 128;
+        List<HandshakeScheduler.ChannelExecutor> channels = new ArrayList<>();
+        List<Integer> remainingArrivalCounts = new ArrayList<>();
+        Runnable acceptConnections = new Runnable() {
+            @Override
+            public void run() {
+                for (int count = 0; count < 4 && channels.size() < 1000; count++) {
+                    int displacementIndex = channels.size() + maxPendingCount;
+                    if (channels.size() >= maxPendingCount) {
+                        channels.get(channels.size() - maxPendingCount).cancelTask();
+                    }
+                    HandshakeScheduler.ChannelExecutor channel = scheduler.new ChannelExecutor(false);
+                    channels.add(channel);
+                    channel.execute(() -> {
+                        remainingArrivalCounts.add(displacementIndex - channels.size());
+                        run();
+                    });
+                }
+            }
+        };
+        acceptConnections.run();
+        submissions.get(0).run();
+
+        assertThat(remainingArrivalCounts.subList(0, 249)).allMatch(count -> count >= 16);
+    }
+
+    @Test
+    void burstIsServedWithoutWaitingForAnEventLoop() {
+        for (int index = 0; index < 1000; index++) {
+            startHandshake("client", false);
         }
         submissions.get(0).run();
-        assertThat(order).hasSize(limit);
 
-        submissions.clear();
-        loopTasks.get(1).run();
-        submissions.remove(0).run();
-        assertThat(order).hasSize(limit + 1);
-
-        first.cancelTask();
-        loopTasks.get(0).run();
-        submissions.remove(0).run();
-        assertThat(order).hasSize(limit + 2);
+        assertThat(order).hasSize(1000);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.viewstamp.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,8 +24,11 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,7 +50,7 @@ class TlsProvidersTest {
 
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final HandshakeScheduler scheduler = new HandshakeScheduler(tasks::add, () -> 0, Integer.MAX_VALUE);
+    private final HandshakeScheduler scheduler = new HandshakeScheduler(tasks::add, () -> 0);
 
     /** A self-signed node certificate. */
     private record Credential(PrivateKey key, List<X509Certificate> chain, ClusterTrustManager trustManager) {
@@ -199,6 +203,49 @@ class TlsProvidersTest {
         scheduler.setFirstTasksPaused(false);
         runRoundTrips(client, clientServer, 2);
         assertThat(clientServer.channel.inboundMessages()).hasSize(1);
+    }
+
+    /** Nothing limits the handshakes per loop iteration, so the loop must only pass on their bytes. */
+    @ParameterizedTest
+    @EnumSource(names = {"JDK", "OPENSSL"})
+    void serverComputesBothFlightsOffItsEventLoop(SslProvider serverProvider) throws Exception {
+        Endpoint server = new Endpoint(trusted.createServerBuilder(trusted).sslProvider(serverProvider));
+        Endpoint client = new Endpoint(trusted.createClientBuilder(trusted));
+        client.sendOutput(server);
+        assertThat(server.channel.outboundMessages()).isEmpty();
+        tasks.remove().run();
+        assertThat(server.handler.engine().getHandshakeStatus()).isEqualTo(HandshakeStatus.NEED_WRAP);
+
+        server.channel.runPendingTasks();
+        server.sendOutput(client);
+        client.runTasks();
+        client.sendOutput(server);
+        assertThat(server.handler.engine().getHandshakeStatus()).isEqualTo(HandshakeStatus.NEED_TASK);
+        server.runTasks();
+        assertThat(server.channel.inboundMessages()).hasSize(1);
+    }
+
+    @Test
+    void chainIsValidatedOncePerSideAndCaFile() throws Exception {
+        X509Certificate[] chain = {trusted.chain.get(0)};
+        VerifiedChain verified = trusted.trustManager.verifyChain(chain, false);
+
+        assertThat(trusted.trustManager.verifyChain(chain, false)).isSameAs(verified);
+        assertThat(trusted.trustManager.verifyChain(chain, true)).isNotSameAs(verified);
+        assertThatThrownBy(() -> foreign.trustManager.verifyChain(chain, false))
+                .hasMessageContaining("does not validate");
+        assertThatThrownBy(() -> trusted.trustManager.verifyChain(new X509Certificate[] {foreign.chain.get(0)}, false))
+                .hasMessageContaining("does not validate");
+    }
+
+    @Test
+    void cachedChainIsRefusedOnceItIsRevoked() throws Exception {
+        X509Certificate[] chain = {trusted.chain.get(0)};
+        new Verifier(trusted.trustManager, new AccessPolicy(Map.of(), Map.of(), Set.of())).verifyCredentials(chain, "");
+        AccessPolicy revoking = new AccessPolicy(Map.of(), Map.of(), Set.of(chain[0].getSerialNumber()));
+
+        assertThatThrownBy(() -> new Verifier(trusted.trustManager, revoking).verifyCredentials(chain, ""))
+                .hasMessageContaining("is revoked");
     }
 
     @Test
