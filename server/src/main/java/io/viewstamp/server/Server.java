@@ -9,6 +9,7 @@ import io.viewstamp.server.budget.HeapCorrection;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.netty.NettyRuntime;
 import io.viewstamp.server.netty.SocketAddresses;
+import io.viewstamp.storage.FilePrefetcher;
 import io.viewstamp.storage.LocalDataDirectory;
 import io.viewstamp.storage.MappedWatermarkStore;
 import io.viewstamp.storage.Storage;
@@ -115,6 +116,14 @@ public final class Server implements AutoCloseable {
             server.releaseResources();
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
         }
+    }
+
+    /** Begins to read the files of an earlier run. The caller closes the result before it starts the node. */
+    public static FilePrefetcher startPrefetch(Path dataDirectory) {
+        return new FilePrefetcher(
+                new LocalDataDirectory(dataDirectory),
+                task -> Thread.ofPlatform().name("prefetch").daemon().start(task),
+                OPENING_THREAD_COUNT);
     }
 
     /** The node would wait for an unusable directory as it does for a full disk. */

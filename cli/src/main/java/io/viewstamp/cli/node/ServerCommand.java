@@ -13,6 +13,7 @@ import io.viewstamp.security.Identity;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
+import io.viewstamp.storage.FilePrefetcher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -170,8 +171,10 @@ public final class ServerCommand extends BaseCommand {
     protected int run() {
         getTerminal().makeErrorNonBlocking();
         ServerOptions.Builder builder = createBuilder();
-        try (NodeSecurity security = securityOptions.startSecurity(requireOption("--name", name));
+        try (FilePrefetcher prefetcher = Server.startPrefetch(requireOption("--data-directory", dataDirectory));
+                NodeSecurity security = securityOptions.startSecurity(requireOption("--name", name));
                 NodeRunner runner = new NodeRunner(Server::close, security, auditFile)) {
+            prefetcher.stopReading();
             if (httpAddress == null) {
                 runner.startNode(builder);
             } else {
