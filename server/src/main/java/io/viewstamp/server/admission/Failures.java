@@ -4,8 +4,6 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
-import io.viewstamp.statemachine.codec.ClientRequest;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the failure responses that the node itself sends. */
@@ -40,10 +38,8 @@ public final class Failures {
         return createFailure(requestId, FailureCode.OVERLOADED, message);
     }
 
-    static Failure createLateRefusal(ClientRequest request, long waitNanos) {
-        String message = "requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-                + " ms for the event loop, too long for timeout_millis=" + request.timeoutMillis();
-        return createOverloaded(request.id(), message).getFailure();
+    public static Failure createOverloaded(String message) {
+        return createOverloaded(0, message).getFailure();
     }
 
     public static Response createRedirect(long requestId, String nodeName, long groupId, @Nullable Route route) {

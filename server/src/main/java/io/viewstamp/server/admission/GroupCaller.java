@@ -32,10 +32,9 @@ public final class GroupCaller implements Caller {
     private final Loop loop;
     private final Long2ObjectOpenHashMap<OpenRequest> openRequests = new Long2ObjectOpenHashMap<>(4);
     private long openWeight;
+    private long priorityWeight;
     private int streamCount;
-    private long lastArrivalIteration = -1;
     private long lastDeliveryIteration = -1;
-    private int arrivedWeight;
     private long redirectStartNanos;
     private @Nullable Response sentRouteNotice;
 
@@ -72,13 +71,6 @@ public final class GroupCaller implements Caller {
         return nowNanos - redirectStartNanos < REDIRECT_PERIOD_NANOS;
     }
 
-    /** Returns the weight that has arrived in this iteration, {@code weight} included. */
-    int countArrival(int weight, long iterationNumber) {
-        arrivedWeight = weight + (lastArrivalIteration == iterationNumber ? arrivedWeight : 0);
-        lastArrivalIteration = iterationNumber;
-        return arrivedWeight;
-    }
-
     @Nullable
     public OpenRequest findRequest(long requestId) {
         return openRequests.get(requestId);
@@ -89,22 +81,31 @@ public final class GroupCaller implements Caller {
     public OpenRequest tryOpen(ClientRequest request, int weight, long arrivalNanos) {
         boolean stream = GroupService.opensStream(request);
 
-        if (!limit.hasCapacity(source.hasManyClients() ? 0 : openWeight, GroupService.hasPriority(request))
-                && !source.isNode()) {
+        if (!hasCapacity(request)) {
             source.send(Response.newBuilder()
                     .setId(request.id())
-                    .setFailure(limit.createRefusal())
+                    .setFailure(limit.createRefusal(weight))
                     .build());
             return null;
         }
         OpenRequest opened = new OpenRequest(request, this, weight, arrivalNanos);
         openRequests.put(request.id(), opened);
         streamCount += stream ? 1 : 0;
-        addWeight(weight);
+        addWeight(request, weight);
         return opened;
     }
 
-    private void addWeight(int weight) {
+    /** A source with many clients has kept each within its share. */
+    private boolean hasCapacity(ClientRequest request) {
+        boolean isShared = source.hasManyClients();
+        return source.isNode()
+                || (GroupService.hasPriority(request)
+                        ? limit.hasPriorityCapacity(isShared ? 0 : priorityWeight)
+                        : limit.hasCapacity(isShared ? 0 : openWeight));
+    }
+
+    private void addWeight(ClientRequest request, int weight) {
+        priorityWeight += GroupService.hasPriority(request) ? weight : 0;
         limit.onCallerWeightChanged(openWeight, openWeight + weight);
         openWeight += weight;
     }
@@ -113,9 +114,9 @@ public final class GroupCaller implements Caller {
         request.open = false;
         openRequests.remove(request.request.id());
         streamCount -= GroupService.opensStream(request.request) ? 1 : 0;
-        addWeight(-request.weight);
-        if (request.queue != null) {
-            request.queue.onRequestFinished(request);
+        addWeight(request.request, -request.weight);
+        if (request.inFlightLimit != null) {
+            request.inFlightLimit.removeRequest(request);
         }
     }
 
@@ -157,7 +158,7 @@ public final class GroupCaller implements Caller {
         if (response.getFailureCode() != null || !GroupService.opensStream(request.request)) {
             finish(request);
         } else if (first) {
-            addWeight(-request.weight);
+            addWeight(request.request, -request.weight);
             request.weight = 0;
         }
         sendRouteIfChanged();

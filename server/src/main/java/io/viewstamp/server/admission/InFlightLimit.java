@@ -8,25 +8,27 @@ import java.util.function.LongPredicate;
  * WALs and loops of all members serve writes in order, so a write of another group waits for that much in each. See
  * journal/decisions/tenants.md.
  */
-final class InFlightLimit {
+public final class InFlightLimit {
     static final int MAX_WEIGHT = 512;
 
     /** Writes that take longer wait for a slow disk or link, so they stop counting. Otherwise that delay would set the rate. */
     static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final LongPredicate isNodeShared;
+    private final Runnable capacityListener;
     private long weight;
     private long fullSinceNanos;
 
     /** Only the requests of this generation count. */
     private int generation;
 
-    /** {@code isNodeShared} receives the current time. */
-    InFlightLimit(LongPredicate isNodeShared) {
+    /** {@code isNodeShared} receives the current time. {@code capacityListener} runs when a response frees a full limit. */
+    public InFlightLimit(LongPredicate isNodeShared, Runnable capacityListener) {
         this.isNodeShared = isNodeShared;
+        this.capacityListener = capacityListener;
     }
 
-    boolean hasCapacity(long nowNanos) {
+    public boolean hasCapacity(long nowNanos) {
         if (weight < MAX_WEIGHT) {
             return true;
         }
@@ -38,20 +40,22 @@ final class InFlightLimit {
         return true;
     }
 
-    void addRequest(OpenRequest request, long nowNanos) {
+    public void addRequest(OpenRequest request, long nowNanos) {
         if (weight < MAX_WEIGHT) {
             fullSinceNanos = nowNanos;
         }
         weight += request.queueWeight;
+        request.inFlightLimit = this;
         request.limitGeneration = generation;
     }
 
-    /** Returns true if the limit has capacity again. */
-    boolean removeRequest(OpenRequest request) {
+    void removeRequest(OpenRequest request) {
         if (request.limitGeneration != generation) {
-            return false;
+            return;
         }
         weight -= request.queueWeight;
-        return weight < MAX_WEIGHT && weight + request.queueWeight >= MAX_WEIGHT;
+        if (weight < MAX_WEIGHT && weight + request.queueWeight >= MAX_WEIGHT) {
+            capacityListener.run();
+        }
     }
 }

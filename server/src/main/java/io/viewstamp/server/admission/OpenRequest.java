@@ -1,76 +1,60 @@
 package io.viewstamp.server.admission;
 
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.statemachine.codec.ClientRequest;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted request until its response, or a stream until its end. */
-public final class OpenRequest {
-    public final ClientRequest request;
+public final class OpenRequest extends QueuedRequest {
+    /** An operation of a transaction is a protobuf message on every member, and costs about two flat puts. */
+    private static final int WEIGHT_PER_OPERATION = 2;
+
     public final GroupCaller caller;
-    public final long arrivalNanos;
 
     /** 0 once a stream is established, as it lives too long to count as load. */
     int weight;
 
-    /** The estimated cost of its execution, in small requests. */
-    final int queueWeight;
-
-    /** Set once that queue has dispatched it. */
+    /** Set while it counts toward that limit. */
     @Nullable
-    RequestQueue queue;
+    InFlightLimit inFlightLimit;
 
     /** See {@link InFlightLimit}. */
     int limitGeneration;
 
-    public long queueDelayNanos;
     public boolean open = true;
 
     OpenRequest(ClientRequest request, GroupCaller caller, int weight, long arrivalNanos) {
-        this.request = request;
+        super(request, getQueueWeight(request, weight), arrivalNanos);
         this.caller = caller;
         this.weight = weight;
-        this.arrivalNanos = arrivalNanos;
-        this.queueWeight = caller.getSource().getQueueWeight(request, weight);
     }
 
-    /** Identifies the client that takes turns. A forwarding member has one for each writer, like a direct connection. */
-    Object getBacklogKey() {
-        if (!isForwardedWrite()) {
-            return caller;
+    /** The memory of {@code request} has {@code weight}. One written KiB costs about as much as a small request. */
+    private static int getQueueWeight(ClientRequest request, int weight) {
+        if (request.getBodyCase() != Request.BodyCase.WRITE) {
+            return weight;
         }
-        return WriteNumbers.of(request).clientId();
+        int operationCount = request instanceof ClientRequest.General(Request message)
+                ? message.getWrite().getCommand().getTxn().getSuccessCount()
+                : 1;
+        return 2 * weight - 1 + WEIGHT_PER_OPERATION * Math.max(0, operationCount - 1);
     }
 
-    /** Returns the weight that has arrived from its client in this iteration, or that it has pending through a member. */
-    long countArrival(long iterationNumber) {
-        // A member forwards the renewals of thousands of clients, which one quantum per iteration would not cover.
-        if (caller.getSource().isForwardingMember() && request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS) {
-            return queueWeight;
-        }
-        if (!isForwardedWrite()) {
-            return caller.countArrival(queueWeight, iterationNumber);
-        }
-        WriteNumbers numbers = WriteNumbers.of(request);
-        return queueWeight
-                * Math.clamp(numbers.requestNumber() - numbers.lowestPendingNumber() + 1, 1L, Integer.MAX_VALUE);
+    /** A forwarding member has one key for each writer, like a direct connection. */
+    @Override
+    protected Object getBacklogKey() {
+        return caller.getSource().isForwardingMember() && request.getBodyCase() == Request.BodyCase.WRITE
+                ? WriteNumbers.of(request).clientId()
+                : caller;
     }
 
-    private boolean isForwardedWrite() {
-        return caller.getSource().isForwardingMember() && request.getBodyCase() == Request.BodyCase.WRITE;
+    @Override
+    protected boolean isOpen() {
+        return open;
     }
 
-    long getTimeoutNanos() {
-        return getTimeoutNanos(request);
-    }
-
-    static long getTimeoutNanos(ClientRequest request) {
-        long timeoutMillis = Integer.toUnsignedLong(request.timeoutMillis());
-        return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    }
-
-    public void refuseAsOverloaded(String message) {
-        caller.send(Failures.createOverloaded(request.id(), message));
+    public void refuse(Failure refusal) {
+        caller.sendFailure(request.id(), refusal);
     }
 }

@@ -1,8 +1,6 @@
 package io.viewstamp.server.admission;
 
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.ClientResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -10,9 +8,6 @@ import java.util.List;
 
 /** A client connection or the control plane, as one replica loop sees it. Used on that loop only. */
 public abstract class RequestSource {
-    /** An operation of a transaction is a protobuf message on every member, and costs about two flat puts. */
-    private static final int WEIGHT_PER_OPERATION = 2;
-
     private final Long2ObjectMap<GroupCaller> callers = new Long2ObjectOpenHashMap<>(2);
 
     /** Never calls back into a service. */
@@ -43,17 +38,6 @@ public abstract class RequestSource {
     /** Returns true for a source that stands for many connections, and has kept each within its share. */
     public boolean hasManyClients() {
         return isForwardingMember();
-    }
-
-    /** Returns the part of a queue's quantum that {@code request} uses, whose memory has {@code weight}. One written KiB costs about as much as a small request. */
-    public int getQueueWeight(ClientRequest request, int weight) {
-        if (request.getBodyCase() != Request.BodyCase.WRITE) {
-            return weight;
-        }
-        int operationCount = request instanceof ClientRequest.General(Request message)
-                ? message.getWrite().getCommand().getTxn().getSuccessCount()
-                : 1;
-        return 2 * weight - 1 + WEIGHT_PER_OPERATION * Math.max(0, operationCount - 1);
     }
 
     /** The group has stopped, or this source has closed. */

@@ -3,12 +3,10 @@ package io.viewstamp.server.admission;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FailureReason;
-import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,12 +15,15 @@ import java.util.function.LongSupplier;
 /**
  * Limits the rate of one kind of request to one group, with a token bucket. Requests above the rate wait briefly, and their
  * clients take turns. Immediate refusals would give the tokens to the client that retries most often.
+ *
+ * <p>Every limited request takes a token. So that a resignation need not wait behind its client's puts, those may take theirs
+ * from one reserve, which refills by taking turns like a client.
  */
 public final class RequestThrottle {
     /** The bucket holds the tokens of this period. */
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Bounds how long requests that did not wait for a token can stop the others. */
+    /** Bounds how long the requests that other members have admitted can stop those of this one. */
     private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -31,23 +32,21 @@ public final class RequestThrottle {
     /** A client pauses all its writes for the retry delay, also a resignation. */
     private static final int MAX_RETRY_DELAY_MILLIS = 100;
 
+    static final int RESERVE_TOKEN_COUNT = 32;
+
+    /** The key of the reserve's turns, whose backlog is empty. */
+    private static final Object RESERVE = new Object();
+
     private record WaitingRequest(OpenRequest open, boolean needsToken) {}
-
-    /** The waiting requests of one client. The first of them needs a token. */
-    private static final class Backlog {
-        final ArrayDeque<WaitingRequest> requests = new ArrayDeque<>();
-
-        /** The requests that were admitted before their turns, which the client's next turns pay for. */
-        int owedTokenCount;
-    }
 
     private final String limitName;
     private final LongSupplier clock;
     private final Consumer<OpenRequest> output;
-    private final SequencedMap<Object, Backlog> backlogsByClient = new LinkedHashMap<>();
 
-    /** The clients that owe tokens and have no waiting request. They pay only while no request waits. */
-    private final SequencedMap<Object, Backlog> idleDebtsByClient = new LinkedHashMap<>();
+    /** In the order of their turns. The first request of a backlog needs a token. */
+    private final SequencedMap<Object, ArrayDeque<WaitingRequest>> backlogsByClient = new LinkedHashMap<>();
+
+    private int reserveTokenCount = RESERVE_TOKEN_COUNT;
 
     /** 0 without a limit. */
     private long requestsPerSecond;
@@ -72,7 +71,7 @@ public final class RequestThrottle {
     }
 
     public boolean isIdle() {
-        return backlogsByClient.isEmpty() && idleDebtsByClient.isEmpty();
+        return backlogsByClient.isEmpty();
     }
 
     /** Returns false if every request may bypass this throttle. */
@@ -81,42 +80,33 @@ public final class RequestThrottle {
     }
 
     public void addRequest(OpenRequest request, Object client) {
-        Backlog backlog = backlogsByClient.computeIfAbsent(
-                client, _ -> Objects.requireNonNullElseGet(idleDebtsByClient.remove(client), Backlog::new));
-        backlog.requests.add(new WaitingRequest(request, true));
+        backlogsByClient.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(new WaitingRequest(request, true));
         admitRequests();
     }
 
     /**
-     * Keeps the order of a request that needs no token, and returns false if it may proceed at once. The waiting requests
-     * of {@code client} then precede it without tokens, unless the client has yet to pay for earlier ones.
+     * Keeps the order of a request that needs no token, and returns false if it may proceed at once. If it {@code isUrgent},
+     * the waiting requests of {@code client} precede it now, provided that the reserve has their tokens.
      */
-    public boolean tryDelayUnlimitedRequest(OpenRequest request, Object client) {
-        Backlog backlog = backlogsByClient.get(client);
+    public boolean tryDelayUnlimitedRequest(OpenRequest request, Object client, boolean isUrgent) {
+        ArrayDeque<WaitingRequest> backlog = backlogsByClient.get(client);
         if (backlog == null) {
             return false;
         }
-        if (backlog.owedTokenCount > 0) {
-            backlog.requests.add(new WaitingRequest(request, false));
+        if (!isUrgent || backlog.size() > reserveTokenCount) {
+            backlog.add(new WaitingRequest(request, false));
             return true;
         }
         backlogsByClient.remove(client);
-        while (!backlog.requests.isEmpty()) {
-            WaitingRequest waiting = backlog.requests.remove();
-            backlog.owedTokenCount += waiting.needsToken() ? 1 : 0;
+        backlogsByClient.putIfAbsent(RESERVE, new ArrayDeque<>(0));
+        for (WaitingRequest waiting : backlog) {
+            reserveTokenCount -= waiting.needsToken() ? 1 : 0;
             output.accept(waiting.open());
         }
-        retainDebt(client, backlog);
         return false;
     }
 
-    private void retainDebt(Object client, Backlog emptyBacklog) {
-        if (emptyBacklog.owedTokenCount > 0) {
-            idleDebtsByClient.put(client, emptyBacklog);
-        }
-    }
-
-    /** Takes the tokens for requests that were admitted without one. */
+    /** Takes the tokens for requests that another member has admitted. */
     public void chargeDebt(long requestCount) {
         long maxFullNanos = Math.max(fullNanos, clock.getAsLong() + MAX_DEBT_NANOS);
         takeTokens(requestCount);
@@ -133,45 +123,44 @@ public final class RequestThrottle {
     public void tick() {
         admitRequests();
         long nowNanos = clock.getAsLong();
-        for (Iterator<Map.Entry<Object, Backlog>> backlogs =
-                        backlogsByClient.entrySet().iterator();
+        for (Iterator<ArrayDeque<WaitingRequest>> backlogs =
+                        backlogsByClient.values().iterator();
                 backlogs.hasNext(); ) {
-            Map.Entry<Object, Backlog> entry = backlogs.next();
-            Backlog backlog = entry.getValue();
-            OpenRequest first = backlog.requests.getFirst().open();
+            ArrayDeque<WaitingRequest> backlog = backlogs.next();
             // The writes behind a refused one would be out of order.
-            if (nowNanos - first.arrivalNanos > Math.min(MAX_WAIT_NANOS, first.getTimeoutNanos() / 2)) {
-                retainDebt(entry.getKey(), backlog);
+            if (!backlog.isEmpty() && isLate(backlog.getFirst().open(), nowNanos)) {
                 backlogs.remove();
                 Failure refusal = createRefusal(nowNanos);
-                while (!backlog.requests.isEmpty()) {
-                    OpenRequest request = backlog.requests.remove().open();
-                    request.caller.sendFailure(request.request.id(), refusal);
-                }
+                backlog.forEach(waiting -> waiting.open().refuse(refusal));
             }
         }
     }
 
+    private static boolean isLate(OpenRequest request, long nowNanos) {
+        return nowNanos - request.arrivalNanos > Math.min(MAX_WAIT_NANOS, request.getMaxWaitNanos());
+    }
+
     private void admitRequests() {
         while (!isIdle() && (requestsPerSecond == 0 || fullNanos - clock.getAsLong() <= BURST_NANOS)) {
-            Map.Entry<Object, Backlog> turn =
-                    (backlogsByClient.isEmpty() ? idleDebtsByClient : backlogsByClient).pollFirstEntry();
-            Backlog backlog = turn.getValue();
-            if (backlog.owedTokenCount > 0) {
-                backlog.owedTokenCount--;
-                takeTokens(1);
-            } else {
-                do {
-                    admitRequest(backlog.requests.remove());
-                } while (!backlog.requests.isEmpty()
-                        && !backlog.requests.getFirst().needsToken());
-            }
-            if (backlog.requests.isEmpty()) {
-                retainDebt(turn.getKey(), backlog);
-            } else {
-                backlogsByClient.put(turn.getKey(), backlog);
+            Map.Entry<Object, ArrayDeque<WaitingRequest>> turn = backlogsByClient.pollFirstEntry();
+            if (turn.getKey().equals(RESERVE) ? refillReserve() : runTurn(turn.getValue())) {
+                backlogsByClient.put(turn.getKey(), turn.getValue());
             }
         }
+    }
+
+    /** Returns true if the reserve needs another turn. */
+    private boolean refillReserve() {
+        takeTokens(1);
+        return ++reserveTokenCount < RESERVE_TOKEN_COUNT;
+    }
+
+    /** Returns true if {@code backlog} needs another turn. */
+    private boolean runTurn(ArrayDeque<WaitingRequest> backlog) {
+        do {
+            admitRequest(backlog.remove());
+        } while (!backlog.isEmpty() && !backlog.getFirst().needsToken());
+        return !backlog.isEmpty();
     }
 
     private void admitRequest(WaitingRequest waiting) {
@@ -180,9 +169,8 @@ public final class RequestThrottle {
             return;
         }
         if (waiting.needsToken()) {
-            int requestCount = request.request instanceof GetBatch batch ? batch.getSize() : 1;
-            takeTokens(requestCount);
-            admittedCount += requestCount;
+            takeTokens(1);
+            admittedCount++;
         }
         output.accept(request);
     }

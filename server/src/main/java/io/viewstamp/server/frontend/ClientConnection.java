@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Empty;
-import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureGate;
 import io.viewstamp.protocol.FeatureLevel;
@@ -14,9 +13,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
-import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.Failures;
-import io.viewstamp.server.admission.IterationBudget;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.api.ControlPlane;
@@ -42,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * One client connection, on the loop that accepted it. That loop parses requests and serializes responses, so a
  * single busy group shares this work with the other loops.
  */
-public final class ClientConnection implements ChannelListener, IterationBudget.Listener {
+public final class ClientConnection implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
     /** A longer frame is treated as a protocol error, not as a request. */
@@ -69,7 +66,6 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
 
     private final RequestBuffer requests;
     private final ResponseBuffer responses;
-    private final IterationBudget.Connection calls;
     private final GetDispatcher.Client gets;
     private final RequestAudit audit;
     private final @Nullable RequestTimer timer;
@@ -105,13 +101,11 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
         this.sources = new LoopSource[replicaLoops.size()];
         this.requests = new RequestBuffer(channel, context.budget().getBuffers());
         this.responses = new ResponseBuffer(channel, context, this::grantWithheldCredits);
-        this.gets = getDispatcher.addClient(this::send, responses::isWritable, this::attachToGroup);
-        this.calls = replicaLoops.get(loop.getIndex()).getIterationBudget().addConnection(this);
+        this.gets = getDispatcher.addClient(this::send, responses::isWritable, this::attachToGroup, this::postToGroup);
         this.audit = audit;
         RequestRecorder recorder = context.observer().getRequestRecorder();
         this.timer = recorder == null ? null : new RequestTimer(recorder, loop.getIndex(), context.routes()::find);
         channel.addCloseAction(audit::close);
-        channel.addCloseAction(calls::close);
         channel.addCloseAction(gets::close);
         channel.addCloseAction(requests::close);
         channel.addCloseAction(responses::close);
@@ -249,32 +243,18 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
         Response refusal = access.needsGroupCheck(request) ? checkGroupAccess(request) : null;
         if (refusal != null) {
             send(refusal);
-        } else if (bypassesBudget(request) || calls.tryAdmit(request, weight)) {
-            dispatchRequest(request, weight, 0);
+        } else if (request instanceof ClientRequest.Get get && featureLevel >= FeatureLevel.ROUTE_NOTICES) {
+            // Any member serves a batch of gets, so those of a client without route notices take the general path.
+            gets.addGet(get, weight);
+        } else {
+            postToGroup(request, weight);
         }
     }
 
-    /** The responses of streams have the {@link DeliveryWindow}, and a stream's requests must keep their order. */
-    private static boolean bypassesBudget(ClientRequest request) {
-        return GroupService.hasPriority(request)
-                || GroupService.opensStream(request)
-                || GroupService.isStreamControl(request)
-                || request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY;
-    }
-
-    @Override
-    public void dispatchRequest(ClientRequest request, int weight, long waitNanos) {
+    private void postToGroup(ClientRequest request, int weight) {
         LoopSource source = getSource(context.transport().getLoopIndex(request.groupId()));
         ReplicaLoop target = source.replicaLoop;
-        // Any member serves a batch of gets, so those of a client without route notices take the general path.
-        if (request instanceof ClientRequest.Get get && source.acceptsAnyMember()) {
-            Failure overload = gets.tryDispatch(get, weight, waitNanos);
-            if (overload != null) {
-                refuseRequest(request, overload);
-            }
-            return;
-        }
-        long arrivalNanos = replicaLoops.get(loop.getIndex()).estimateArrivalNanos() - waitNanos;
+        long arrivalNanos = replicaLoops.get(loop.getIndex()).estimateArrivalNanos();
         if (source.local) {
             target.onRequest(request, weight, arrivalNanos, source);
             return;
@@ -290,28 +270,12 @@ public final class ClientConnection implements ChannelListener, IterationBudget.
             channel.abort(
                     "cannot queue a stream control request: the group's event loop has reached maxWeight=" + maxWeight);
         } else {
-            refuseRequest(
-                    request,
-                    Failures.createOverloaded(
-                                    request.id(),
-                                    "node " + context.nodeName() + " has its limit of " + maxWeight
-                                            + " requests queued for the event loop of the group")
-                            .getFailure());
+            send(Response.newBuilder()
+                    .setId(request.id())
+                    .setFailure(target.checkStall(Failures.createOverloaded("node " + context.nodeName()
+                            + " has its limit of " + maxWeight + " requests queued for the event loop of the group")))
+                    .build());
         }
-    }
-
-    @Override
-    public void refuseRequest(ClientRequest request, Failure refusal) {
-        ReplicaLoop target = replicaLoops.get(context.transport().getLoopIndex(request.groupId()));
-        // A client takes OVERLOADED as the response of a serving primary, and would never look for its successor.
-        send(
-                !target.getLoop().equals(loop) && target.isTickOverdue()
-                        ? Failures.createFailure(
-                                request.id(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled")
-                        : Response.newBuilder()
-                                .setId(request.id())
-                                .setFailure(refusal)
-                                .build());
     }
 
     /** A group whose name this node has not learned is not served, even if the node hosts it. */

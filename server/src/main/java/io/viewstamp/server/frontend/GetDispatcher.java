@@ -1,9 +1,12 @@
 package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.GroupCaller;
+import io.viewstamp.server.admission.QueuedRequest;
 import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestQueue;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.ReplicaLoop;
@@ -24,9 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +46,8 @@ public final class GetDispatcher {
 
     private static final int BUFFER_BUDGET_PER_POOLED_BYTE = 8;
 
-    /** A group's further gets of an iteration fill batches of its own, which take turns in its queue. */
-    private static final int MAX_SHARED_GETS_PER_GROUP = GetBatch.MAX_GET_COUNT;
+    /** After this time one more batch finds out whether its group still has a read rate. */
+    private static final long UNBATCHED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ReplicaLoop replicaLoop;
     private final Loop loop;
@@ -62,8 +67,6 @@ public final class GetDispatcher {
     /** When the first get since the last submission was added. */
     private long iterationStartNanos;
 
-    private long iterationCount;
-
     public GetDispatcher(ReplicaLoop replicaLoop, List<ReplicaLoop> replicaLoops, HostingContext context) {
         this.replicaLoop = replicaLoop;
         this.loop = replicaLoop.getLoop();
@@ -75,9 +78,16 @@ public final class GetDispatcher {
         this.sources = replicaLoops.stream().map(BatchSource::new).toList();
     }
 
-    /** @param attachToGroup receives the id of each group of the connection's admitted gets */
-    Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, LongConsumer attachToGroup) {
-        return new Client(output, isWritable, attachToGroup);
+    /**
+     * @param attachToGroup receives the id of each group of the connection's admitted gets
+     * @param generalPath receives each get that needs a request of its own, and its weight
+     */
+    Client addClient(
+            Consumer<ClientResponse> output,
+            BooleanSupplier isWritable,
+            LongConsumer attachToGroup,
+            ObjIntConsumer<ClientRequest> generalPath) {
+        return new Client(output, isWritable, attachToGroup, generalPath);
     }
 
     private void submitOpenBatches() {
@@ -91,7 +101,6 @@ public final class GetDispatcher {
         if (!isSubmissionScheduled) {
             isSubmissionScheduled = true;
             iterationStartNanos = loop.getNanoTime();
-            iterationCount++;
             loop.defer(submitTask);
         }
     }
@@ -129,6 +138,10 @@ public final class GetDispatcher {
         }
         // A failed batch is not reused, because the group's loop may still refer to it.
         Response.Builder failure = response.toMessage().toBuilder();
+        if (failure.getFailure().getReason() == FailureReason.RATE_LIMITED) {
+            splitBatch(batch);
+            return;
+        }
         for (int index = 0; index < batch.gets.getSize(); index++) {
             batch.finishGet(
                     index,
@@ -138,6 +151,21 @@ public final class GetDispatcher {
         if (batch.readers[0].group.routeNotice == null) {
             // The node may not host the group, in which case nothing else would remove it.
             removeGroup(batch.gets.groupId());
+        }
+    }
+
+    /** The clients of a group with a read rate take turns, which they cannot within a batch. */
+    private void splitBatch(Batch batch) {
+        Group group = batch.readers[0].group;
+        group.unbatchedUntilNanos = loop.getNanoTime() + UNBATCHED_NANOS;
+        group.isUnbatched = true;
+        for (int index = 0; index < batch.gets.getSize(); index++) {
+            Reader reader = batch.readers[index];
+            reader.addWeight(-batch.weights[index]);
+            if (!reader.client.isClosed) {
+                reader.client.generalPath.accept(
+                        batch.gets.copyGet(index, batch.requestIds[index], group.groupId), batch.weights[index]);
+            }
         }
     }
 
@@ -173,37 +201,47 @@ public final class GetDispatcher {
         private final Consumer<ClientResponse> output;
         private final BooleanSupplier isWritable;
         private final LongConsumer attachToGroup;
+        private final ObjIntConsumer<ClientRequest> generalPath;
         private final Long2ObjectOpenHashMap<Reader> readers = new Long2ObjectOpenHashMap<>(2);
+        private boolean isClosed;
 
-        private Client(Consumer<ClientResponse> output, BooleanSupplier isWritable, LongConsumer attachToGroup) {
+        private Client(
+                Consumer<ClientResponse> output,
+                BooleanSupplier isWritable,
+                LongConsumer attachToGroup,
+                ObjIntConsumer<ClientRequest> generalPath) {
             this.output = output;
             this.isWritable = isWritable;
             this.attachToGroup = attachToGroup;
+            this.generalPath = generalPath;
         }
 
-        /** Returns null, or the refusal of {@code get}, which has already waited for {@code waitNanos}. */
-        @Nullable
-        Failure tryDispatch(ClientRequest.Get get, int weight, long waitNanos) {
+        void addGet(ClientRequest.Get get, int weight) {
             Reader reader = readers.get(get.groupId());
             if (reader == null) {
                 reader = new Reader(this, getGroup(get.groupId()));
                 readers.put(get.groupId(), reader);
                 reader.group.readers.add(reader);
             }
-            if (!reader.group.limit.hasCapacity(reader.openWeight, false)) {
-                Failure refusal = reader.group.limit.createRefusal();
-                if (reader.group.routeNotice == null && reader.group.limit.isIdle()) {
-                    removeGroup(get.groupId());
-                }
-                return refusal;
+            Group group = reader.group;
+            if (group.needsGeneralPath()) {
+                generalPath.accept(get, weight);
+                return;
+            }
+            if (!group.limit.hasCapacity(reader.openWeight)) {
+                reader.sendRefusal(get, group.limit.createRefusal(weight));
+                return;
             }
             if (!reader.attached) {
                 reader.attached = true;
                 attachToGroup.accept(get.groupId());
             }
             reader.addWeight(weight);
-            reader.group.selectBatcher().addGet(get, weight, waitNanos, reader);
-            return null;
+            if (group.queue.tryBypass(weight)) {
+                group.selectBatcher().addGet(get, weight, 0, reader);
+            } else {
+                group.queue.add(new QueuedGet(get, weight, loop.getNanoTime(), reader));
+            }
         }
 
         /** Omits a repetition: the group's loop notifies a connection that has also sent it other requests. */
@@ -217,12 +255,28 @@ public final class GetDispatcher {
         }
 
         void close() {
+            isClosed = true;
             readers.values().forEach(reader -> reader.group.readers.remove(reader));
         }
     }
 
+    /** A get that waits for the loop's scheduler. */
+    private static final class QueuedGet extends QueuedRequest {
+        private final Reader reader;
+
+        QueuedGet(ClientRequest.Get get, int weight, long arrivalNanos, Reader reader) {
+            super(get, weight, arrivalNanos);
+            this.reader = reader;
+        }
+
+        @Override
+        protected Object getBacklogKey() {
+            return reader;
+        }
+    }
+
     /** The gets of one connection to one group. */
-    private static final class Reader {
+    private final class Reader {
         private final Client client;
         private final Group group;
         private long openWeight;
@@ -238,6 +292,18 @@ public final class GetDispatcher {
         void addWeight(int weight) {
             group.limit.onCallerWeightChanged(openWeight, openWeight + weight);
             openWeight += weight;
+        }
+
+        void sendRefusal(ClientRequest get, Failure overload) {
+            ReplicaLoop target = group.source.target;
+            client.output.accept(ClientResponse.fromMessage(Response.newBuilder()
+                    .setId(get.id())
+                    .setFailure(target.equals(replicaLoop) ? overload : target.checkStall(overload))
+                    .build()));
+            // The node may not host the group, in which case nothing else would remove it.
+            if (group.routeNotice == null && group.limit.isIdle()) {
+                removeGroup(group.groupId);
+            }
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -306,7 +372,8 @@ public final class GetDispatcher {
     }
 
     /** The gets of this loop to one group. */
-    private final class Group extends Batcher {
+    private final class Group extends Batcher implements RequestQueue.Dispatcher<QueuedGet> {
+        private final RequestQueue<QueuedGet> queue = new RequestQueue<>(replicaLoop.getRequestScheduler(), this);
         private final RequestLimit.GroupShare limit =
                 replicaLoop.getRequestLimit().createGroupShare();
         private final Set<Reader> readers = new LinkedHashSet<>();
@@ -317,8 +384,8 @@ public final class GetDispatcher {
         private @Nullable SharedReads sharedReads;
         private long offerExpiryNanos;
 
-        private long lastIteration;
-        private int iterationGetCount;
+        private boolean isUnbatched;
+        private long unbatchedUntilNanos;
 
         Group(long groupId) {
             super(groupId, sources.get(transport.getLoopIndex(groupId)));
@@ -330,15 +397,31 @@ public final class GetDispatcher {
             offerExpiryNanos = offer == null ? 0 : offer.expiryNanos();
         }
 
+        boolean needsGeneralPath() {
+            isUnbatched = isUnbatched && loop.getNanoTime() - unbatchedUntilNanos < 0;
+            return isUnbatched;
+        }
+
         Batcher selectBatcher() {
             scheduleSubmission();
-            iterationGetCount = lastIteration == iterationCount ? iterationGetCount + 1 : 1;
-            lastIteration = iterationCount;
-            return sharedBatcher != null
-                            && iterationGetCount <= MAX_SHARED_GETS_PER_GROUP
-                            && iterationStartNanos - offerExpiryNanos < 0
-                    ? sharedBatcher
-                    : this;
+            return sharedBatcher != null && iterationStartNanos - offerExpiryNanos < 0 ? sharedBatcher : this;
+        }
+
+        @Override
+        public boolean tryDispatch(QueuedGet get) {
+            if (get.reader.client.isClosed) {
+                get.reader.addWeight(-get.queueWeight);
+            } else {
+                selectBatcher()
+                        .addGet((ClientRequest.Get) get.request, get.queueWeight, get.queueDelayNanos, get.reader);
+            }
+            return true;
+        }
+
+        @Override
+        public void refuse(QueuedGet get, Failure refusal) {
+            get.reader.addWeight(-get.queueWeight);
+            get.reader.sendRefusal(get.request, refusal);
         }
 
         @Override
@@ -460,12 +543,6 @@ public final class GetDispatcher {
         @Override
         public boolean isNode() {
             return false;
-        }
-
-        /** An iteration then answers one quantum of gets for each loop that encodes responses. */
-        @Override
-        public int getQueueWeight(ClientRequest request, int weight) {
-            return Math.ceilDiv(((GetBatch) request).getSize(), sources.size());
         }
 
         @Override

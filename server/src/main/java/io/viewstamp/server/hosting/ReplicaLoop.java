@@ -1,6 +1,7 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.collections.ChunkPool;
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SetAsideReplica;
@@ -10,8 +11,8 @@ import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.GroupCaller;
-import io.viewstamp.server.admission.IterationBudget;
 import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestScheduler;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.api.ControlPlane;
@@ -67,7 +68,7 @@ public final class ReplicaLoop implements GroupOwner {
     private final HostingContext context;
     private final DurabilityQueue durability;
     private final RequestLimit requestLimit;
-    private final IterationBudget iterationBudget;
+    private final RequestScheduler requestScheduler;
     private final DeliveryWindow deliveryWindow;
 
     private final PeerHealth peers = new PeerHealth();
@@ -101,8 +102,8 @@ public final class ReplicaLoop implements GroupOwner {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
-        this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
-        this.iterationBudget = new IterationBudget(loop, context.options().maxOpenRequests());
+        this.requestScheduler = new RequestScheduler(loop);
+        this.requestLimit = new RequestLimit(context.options().maxOpenRequests(), requestScheduler);
         this.deliveryWindow = new DeliveryWindow(loop, context.transport().getReplicaLoops());
 
         CheckpointResources checkpoints = new CheckpointResources(
@@ -138,8 +139,9 @@ public final class ReplicaLoop implements GroupOwner {
         return requestLimit;
     }
 
-    public IterationBudget getIterationBudget() {
-        return iterationBudget;
+    @Override
+    public RequestScheduler getRequestScheduler() {
+        return requestScheduler;
     }
 
     @Override
@@ -327,14 +329,12 @@ public final class ReplicaLoop implements GroupOwner {
         List.copyOf(linkRounds.values()).forEach(rounds -> rounds.checkTimeout(nowNanos));
         if (groups.isEmpty() && linkRounds.values().stream().allMatch(LinkRounds::isIdle)) {
             ticking = false;
-            requestLimit.reset();
             context.ledger().setStorageQueueBytes(0);
             return;
         }
         lastTickDelayNanos = loop.getNanoTime() - nextTickNanos;
         context.renewalBacklog().recordLoopDelay(lastTickDelayNanos, loop.getNanoTime());
         routeNotifier.sendNextNotices();
-        requestLimit.tick(lastTickDelayNanos);
         scheduleTick();
         long storageQueueBytes = context.storage().getPendingBytes();
         context.ledger().setStorageQueueBytes(storageQueueBytes);
@@ -432,9 +432,17 @@ public final class ReplicaLoop implements GroupOwner {
         return loop.getNanoTime() - arrivalNanos;
     }
 
-    /** Callable from any thread. */
-    public boolean isTickOverdue() {
-        return ticking && loop.getNanoTime() - nextTickNanos > MAX_TICK_DELAY_NANOS;
+    /**
+     * Returns the failure with which another loop refuses a request to this one. A client takes {@code overload} as the
+     * response of a serving primary, and would never look for the successor of a stalled one. Callable from any thread.
+     */
+    public Failure checkStall(Failure overload) {
+        return ticking && loop.getNanoTime() - nextTickNanos > MAX_TICK_DELAY_NANOS
+                ? Failure.newBuilder()
+                        .setCode(FailureCode.UNAVAILABLE)
+                        .setMessage("the event loop of the group is stalled")
+                        .build()
+                : overload;
     }
 
     @Override

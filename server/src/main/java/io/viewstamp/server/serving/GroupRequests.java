@@ -1,5 +1,6 @@
 package io.viewstamp.server.serving;
 
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
@@ -11,6 +12,7 @@ import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.admission.CallerListener;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.GroupCaller;
+import io.viewstamp.server.admission.InFlightLimit;
 import io.viewstamp.server.admission.OpenRequest;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestQueue;
@@ -23,6 +25,7 @@ import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,9 +40,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits the requests to one local replica, and serves, forwards or redirects each. A request waits while the replica is
  * between primaries, so that a view change delays it and does not fail it. Writes have their own queue, so that reads
- * and renewals do not wait for space in the log.
+ * do not wait for space in the log. Renewals wait for nothing else.
  */
-public final class GroupRequests implements CallerListener {
+public final class GroupRequests implements CallerListener, RequestQueue.Dispatcher<OpenRequest> {
+    /** A write of this weight adds little to the queues of the links and disks. */
+    private static final int SMALL_WRITE_WEIGHT = 4;
 
     private final ServingReplica replica;
     private final ServingLoop servingLoop;
@@ -51,9 +56,14 @@ public final class GroupRequests implements CallerListener {
     private final long maxParkNanos;
     private final Set<GroupCaller> callers = new LinkedHashSet<>();
     private final Map<String, ForwardingMember> forwardingMembers = new HashMap<>();
-    private final RequestQueue priorityRequests;
-    private final RequestQueue reads;
-    private final RequestQueue writes;
+
+    /** The renewals that wait for a primary, and the batches of gets, which their connections' loops have scheduled. */
+    private final ArrayDeque<OpenRequest> unscheduledRequests = new ArrayDeque<>(0);
+
+    private final RequestQueue<OpenRequest> priorityRequests;
+    private final RequestQueue<OpenRequest> reads;
+    private final RequestQueue<OpenRequest> writes;
+    private final InFlightLimit inFlightWrites;
     private final RateLimits rateLimits;
     private final RefusedWrites refusedWrites = new RefusedWrites();
     private final RequestLimit.GroupShare limit;
@@ -95,9 +105,10 @@ public final class GroupRequests implements CallerListener {
         this.loop = servingLoop.getLoop();
         this.spreadConnectionCount = options.spreadConnectionCount();
         this.maxParkNanos = TimeUnit.MILLISECONDS.toNanos(options.maxParkMillis());
-        this.priorityRequests = new RequestQueue(loop, this::tryDispatch, this::describeBlockingCause);
-        this.reads = new RequestQueue(loop, this::tryDispatch, this::describeBlockingCause);
-        this.writes = new RequestQueue(loop, this::tryDispatch, this::describeBlockingCause, isNodeShared);
+        this.priorityRequests = new RequestQueue<>(servingLoop.getRequestScheduler(), this);
+        this.reads = new RequestQueue<>(servingLoop.getRequestScheduler(), this);
+        this.writes = new RequestQueue<>(servingLoop.getRequestScheduler(), this);
+        this.inFlightWrites = new InFlightLimit(isNodeShared, () -> loop.defer(writes::resume));
         this.rateLimits = new RateLimits(loop::getNanoTime, this::enqueueRequest);
         this.limit = servingLoop.getRequestLimit().createGroupShare();
         this.forwarder = new RequestForwarder(loop, channel, replica::getRoute);
@@ -140,11 +151,26 @@ public final class GroupRequests implements CallerListener {
     }
 
     private void enqueueRequest(OpenRequest open) {
-        boolean isWrite = open.request.getBodyCase() == Request.BodyCase.WRITE;
-        RequestQueue queue = isWrite ? writes : GroupService.hasPriority(open.request) ? priorityRequests : reads;
-        if (!(isWrite && mayOvertake(open.request) && queue.tryOvertake(open))) {
-            queue.add(open);
-            mayHaveParkedRequests |= !queue.isEmpty();
+        ClientRequest request = open.request;
+        if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS || request instanceof GetBatch) {
+            unscheduledRequests.add(open);
+            drainUnscheduledRequests();
+        } else if (request.getBodyCase() != Request.BodyCase.WRITE) {
+            (GroupService.hasPriority(request) ? priorityRequests : reads).add(open);
+        } else if (!(mayOvertake(request) && writes.tryOvertake(open))) {
+            writes.add(open);
+        }
+        mayHaveParkedRequests = true;
+    }
+
+    private void drainUnscheduledRequests() {
+        while (!unscheduledRequests.isEmpty()) {
+            OpenRequest open = unscheduledRequests.remove();
+            open.queueDelayNanos = loop.getNanoTime() - open.arrivalNanos;
+            if (open.open && !tryDispatch(open)) {
+                unscheduledRequests.addFirst(open);
+                return;
+            }
         }
     }
 
@@ -201,8 +227,8 @@ public final class GroupRequests implements CallerListener {
         }
     }
 
-    /** Returns false if the request should wait. */
-    private boolean tryDispatch(OpenRequest open) {
+    @Override
+    public boolean tryDispatch(OpenRequest open) {
         ClientRequest request = open.request;
         boolean mayWait = open.queueDelayNanos < maxParkNanos;
         boolean serving = replica.isServing();
@@ -220,33 +246,59 @@ public final class GroupRequests implements CallerListener {
                     .setId(request.id())
                     .setRoute(replica.getRoute())
                     .build());
+        } else if (request.getBodyCase() == Request.BodyCase.WRITE) {
+            return tryDispatchWrite(open, serving, mayWait);
         } else if (!serving) {
             dispatchAsBackup(open);
-        } else if (request.getBodyCase() == Request.BodyCase.WRITE) {
-            return tryDispatchWrite(open, mayWait);
         } else {
             replica.tryHandleRequest(request, open.caller);
         }
         return true;
     }
 
-    private String describeBlockingCause() {
+    @Override
+    public void refuse(OpenRequest open, Failure refusal) {
+        if (open.request.getBodyCase() == Request.BodyCase.WRITE) {
+            refusedWrites.addWrite(open.request, refusal);
+        }
+        open.refuse(refusal);
+    }
+
+    @Override
+    public String describeBlockingCause() {
+        if (!hasReplicationCapacity()) {
+            return "the write waits for the replication of earlier writes";
+        }
         return replica.isServing()
                 ? gate.describeDelay()
                 : "the request waits for a primary of group " + channel.getGroupId();
     }
 
-    private boolean tryDispatchWrite(OpenRequest open, boolean mayWait) {
-        if (!refusedWrites.followsRefusedWrite(open.request)) {
-            if (replica.isAcceptingWrites() && replica.tryHandleRequest(open.request, open.caller)) {
-                return true;
-            } else if (mayWait) {
+    private boolean tryDispatchWrite(OpenRequest open, boolean serving, boolean mayWait) {
+        Failure earlierRefusal = refusedWrites.findRefusal(open.request);
+        if (earlierRefusal != null) {
+            open.refuse(earlierRefusal);
+            return true;
+        }
+        if (!hasReplicationCapacity() && !(open.queueWeight <= SMALL_WRITE_WEIGHT && mayOvertake(open.request))) {
+            return false;
+        }
+        if (!serving) {
+            dispatchAsBackup(open);
+        } else if (!(replica.isAcceptingWrites() && replica.tryHandleRequest(open.request, open.caller))) {
+            if (mayWait) {
                 return false;
             }
-            refusedWrites.addWrite(open.request);
+            refuse(open, Failures.createOverloaded(gate.describeDelay()));
         }
-        open.refuseAsOverloaded(gate.describeDelay());
+        if (open.open) {
+            inFlightWrites.addRequest(open, loop.getNanoTime());
+        }
         return true;
+    }
+
+    private boolean hasReplicationCapacity() {
+        return inFlightWrites.hasCapacity(loop.getNanoTime());
     }
 
     private void dispatchAsBackup(OpenRequest open) {
@@ -319,14 +371,17 @@ public final class GroupRequests implements CallerListener {
         requestCount++;
     }
 
-    /** Returns true if a read must take its turn, behind other reads or under a rate limit. */
+    /** Returns true if a read must take its turn under a rate limit. */
     boolean mayDelayReads() {
-        return (mayHaveParkedRequests && !reads.isEmpty()) || rateLimits.limitsReads();
+        return rateLimits.limitsReads();
     }
 
     public boolean hasParkedRequests() {
         if (mayHaveParkedRequests) {
-            mayHaveParkedRequests = !(priorityRequests.isEmpty() && reads.isEmpty() && writes.isEmpty());
+            mayHaveParkedRequests = !(unscheduledRequests.isEmpty()
+                    && priorityRequests.isEmpty()
+                    && reads.isEmpty()
+                    && writes.isEmpty());
         }
         return mayHaveParkedRequests;
     }
@@ -340,9 +395,10 @@ public final class GroupRequests implements CallerListener {
         // The wait counts from the loss of the primary, and not from the first request after it.
         var _ = isPrimaryExpected();
         if (mayHaveParkedRequests) {
-            priorityRequests.drain();
-            reads.drain();
-            writes.drain();
+            drainUnscheduledRequests();
+            priorityRequests.resume();
+            reads.resume();
+            writes.resume();
         }
     }
 

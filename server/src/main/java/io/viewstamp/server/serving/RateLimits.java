@@ -1,5 +1,9 @@
 package io.viewstamp.server.serving;
 
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FailureReason;
 import io.viewstamp.protocol.LimitedRequests;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.Request;
@@ -7,6 +11,7 @@ import io.viewstamp.server.admission.OpenRequest;
 import io.viewstamp.server.admission.RequestThrottle;
 import io.viewstamp.server.admission.WriteNumbers;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -15,6 +20,12 @@ import java.util.function.LongSupplier;
  * member limits its own reads, and also charges those that the others report. See journal/decisions/tenants.md.
  */
 final class RateLimits {
+    /** Makes the loop that built a batch send its gets one by one, so that their clients take turns. */
+    private static final Failure BATCH_REFUSAL = Failure.newBuilder()
+            .setCode(FailureCode.OVERLOADED)
+            .setReason(FailureReason.RATE_LIMITED)
+            .build();
+
     private final RequestThrottle writes;
     private final RequestThrottle reads;
 
@@ -43,7 +54,16 @@ final class RateLimits {
             writes.addRequest(open, clientId);
             return true;
         }
-        return clientId != 0 && writes.tryDelayUnlimitedRequest(open, clientId);
+        return clientId != 0 && writes.tryDelayUnlimitedRequest(open, clientId, !accessesKeys(open.request));
+    }
+
+    /** Any other write concerns a session, an election or a shard set. */
+    private static boolean accessesKeys(ClientRequest request) {
+        if (request instanceof ClientRequest.General(Request message)) {
+            Command command = message.getWrite().getCommand();
+            return command.hasTxn() || command.hasDeleteRange();
+        }
+        return true;
     }
 
     /** A backup has charged the reads that it forwards. */
@@ -54,7 +74,11 @@ final class RateLimits {
                         && !LimitedRequests.isLimitedRead(read))) {
             return false;
         }
-        reads.addRequest(open, open.caller);
+        if (open.request instanceof GetBatch) {
+            open.refuse(BATCH_REFUSAL);
+        } else {
+            reads.addRequest(open, open.caller);
+        }
         return true;
     }
 

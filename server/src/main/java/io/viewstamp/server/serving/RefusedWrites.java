@@ -1,9 +1,11 @@
 package io.viewstamp.server.serving;
 
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.server.admission.WriteNumbers;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbered writes that were refused as overloaded and not sent again yet. The later writes of their clients would
@@ -12,30 +14,38 @@ import java.util.Map;
 final class RefusedWrites {
     private static final int MAX_CLIENT_COUNT = 16_384;
 
-    private final Map<Long, Long> requestNumbersByClientId = new HashMap<>(0);
+    private record RefusedWrite(long requestNumber, Failure refusal) {}
 
-    void addWrite(ClientRequest request) {
+    private final Map<Long, RefusedWrite> writesByClientId = new HashMap<>(0);
+
+    /** Keeps an earlier refused write of the same client, which {@code request} follows. */
+    void addWrite(ClientRequest request, Failure refusal) {
         WriteNumbers numbers = WriteNumbers.of(request);
-        if (numbers.clientId() != 0 && requestNumbersByClientId.size() < MAX_CLIENT_COUNT) {
-            requestNumbersByClientId.put(numbers.clientId(), numbers.requestNumber());
+        if (numbers.clientId() != 0 && findRefusal(request) == null && writesByClientId.size() < MAX_CLIENT_COUNT) {
+            writesByClientId.put(numbers.clientId(), new RefusedWrite(numbers.requestNumber(), refusal));
         }
     }
 
-    /** Forgets the refusal if {@code request} is its retry, or shows that the client has given it up. */
-    boolean followsRefusedWrite(ClientRequest request) {
-        if (requestNumbersByClientId.isEmpty()) {
-            return false;
+    /**
+     * Returns the refusal of the write that {@code request} follows. Forgets it if {@code request} is its retry, or shows
+     * that the client has given it up.
+     */
+    @Nullable
+    Failure findRefusal(ClientRequest request) {
+        if (writesByClientId.isEmpty()) {
+            return null;
         }
         WriteNumbers numbers = WriteNumbers.of(request);
-        return requestNumbersByClientId.computeIfPresent(
-                        numbers.clientId(),
-                        (_, refused) -> numbers.lowestPendingNumber() <= refused && refused < numbers.requestNumber()
-                                ? refused
-                                : null)
-                != null;
+        RefusedWrite refused = writesByClientId.computeIfPresent(
+                numbers.clientId(),
+                (_, write) -> numbers.lowestPendingNumber() <= write.requestNumber()
+                                && write.requestNumber() < numbers.requestNumber()
+                        ? write
+                        : null);
+        return refused == null ? null : refused.refusal();
     }
 
     void clear() {
-        requestNumbersByClientId.clear();
+        writesByClientId.clear();
     }
 }

@@ -2,6 +2,7 @@ package io.viewstamp.server.serving;
 
 import io.viewstamp.server.admission.DeliveryWindow;
 import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestScheduler;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.transport.Loop;
@@ -12,6 +13,8 @@ public interface ServingLoop {
     Loop getLoop();
 
     RequestLimit getRequestLimit();
+
+    RequestScheduler getRequestScheduler();
 
     DeliveryWindow getDeliveryWindow();
 

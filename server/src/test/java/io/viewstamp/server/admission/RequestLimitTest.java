@@ -15,7 +15,7 @@ class RequestLimitTest {
     private static final int MAX_WEIGHT = 1000;
 
     private final TestLoop loop = new TestLoop();
-    private final RequestLimit limit = new RequestLimit(MAX_WEIGHT);
+    private final RequestLimit limit = loop.createLimit(MAX_WEIGHT);
     private final RequestLimit.GroupShare busyGroup = limit.createGroupShare();
     private final RequestLimit.GroupShare quietGroup = limit.createGroupShare();
     private final Request.Builder read = TestSource.createRead();
@@ -36,24 +36,6 @@ class RequestLimitTest {
                 .limit(5 * MAX_WEIGHT)
                 .mapToInt(source -> openUntilRefused(source, request))
                 .sum();
-    }
-
-    @Test
-    void consecutiveLateTicksLowerTheLimitOfAllButRenewalsUntilTicksArePunctual() {
-        TestSource source = new TestSource(loop, busyGroup);
-        long delayNanos = 2 * RequestLimit.TARGET_DELAY_NANOS;
-        for (int expectedCount : List.of(MAX_WEIGHT, MAX_WEIGHT, MAX_WEIGHT / 2)) {
-            assertThat(openUntilRefused(source, read)).isEqualTo(expectedCount);
-            source.caller.listOpenRequests().forEach(source.caller::finish);
-            limit.tick(delayNanos);
-        }
-        assertThat(openUntilRefused(source, renewal)).isEqualTo(2 * MAX_WEIGHT);
-        source.caller.listOpenRequests().forEach(source.caller::finish);
-
-        for (int count = 0; count < 20; count++) {
-            limit.tick(0);
-        }
-        assertThat(openUntilRefused(source, read)).isEqualTo(MAX_WEIGHT);
     }
 
     @Test
@@ -79,14 +61,16 @@ class RequestLimitTest {
     }
 
     @Test
-    void renewalsHaveABoundedReserveThatNoOtherRequestUses() {
+    void fullLoopRefusesOnlyTheRenewalsOfACallerThatFloodsIt() {
         int readCount = openFromManyCallers(busyGroup, read);
         for (int index = 0; index < MAX_WEIGHT; index++) {
             readCount += openUntilRefused(new TestSource(loop, limit.createGroupShare()), read);
         }
-        assertThat(openFromManyCallers(busyGroup, renewal))
+        assertThat(openUntilRefused(new TestSource(loop, busyGroup), renewal))
                 .isEqualTo(MAX_WEIGHT / 2)
                 .isEqualTo(4 * MAX_WEIGHT - readCount);
+        assertThat(openFromManyCallers(busyGroup, renewal))
+                .isEqualTo(5 * MAX_WEIGHT * RequestLimit.GUARANTEED_PRIORITY_WEIGHT);
     }
 
     @Test

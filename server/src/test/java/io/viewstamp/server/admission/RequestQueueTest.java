@@ -1,27 +1,49 @@
 package io.viewstamp.server.admission;
 
+import static io.viewstamp.server.admission.RequestScheduler.BURST_WEIGHT;
+import static io.viewstamp.server.admission.RequestScheduler.MIN_BUDGET_WEIGHT;
+import static io.viewstamp.server.admission.RequestScheduler.TARGET_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.RenewSessionsRequest;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class RequestQueueTest {
-    private static final int QUANTUM_WEIGHT = 512;
-
+/** The queues of one loop, with their {@link RequestScheduler}. */
+class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     private final TestLoop loop = new TestLoop();
-    private final RequestLimit.GroupShare share = new RequestLimit(1 << 20).createGroupShare();
+    private final RequestScheduler scheduler = new RequestScheduler(loop.loop);
+    private final RequestLimit.GroupShare share = new RequestLimit(1 << 20, scheduler).createGroupShare();
     private final TestSource first = new TestSource(loop, share);
     private final TestSource second = new TestSource(loop, share);
     private final List<OpenRequest> dispatched = new ArrayList<>();
-    private boolean blocked;
-    private final RequestQueue queue = new RequestQueue(
-            loop.loop, request -> !blocked && dispatched.add(request), () -> "the dispatcher is blocked");
+    private final RequestQueue<OpenRequest> queue = new RequestQueue<>(scheduler, this);
+
+    /** The number of requests that the dispatcher accepts before it declines. */
+    private int capacity = Integer.MAX_VALUE;
+
+    private long millisPerDispatch;
+
+    @Override
+    public boolean tryDispatch(OpenRequest request) {
+        loop.nowMillis += millisPerDispatch;
+        return capacity-- > 0 && dispatched.add(request);
+    }
+
+    @Override
+    public void refuse(OpenRequest request, Failure refusal) {
+        request.refuse(refusal);
+    }
+
+    @Override
+    public String describeBlockingCause() {
+        return "the dispatcher is blocked";
+    }
 
     private void addRequests(TestSource source, int count, int weight, int timeoutMillis) {
         for (int index = 0; index < count; index++) {
@@ -36,108 +58,127 @@ class RequestQueueTest {
                 .sum();
     }
 
-    @Test
-    void backlogIsDispatchedInOrderAtOneQuantumPerIteration() {
-        addRequests(first, 1500, 1, 0);
-        assertThat(dispatched).hasSize(RequestQueue.FREE_WEIGHT + QUANTUM_WEIGHT);
+    /** Charges {@code nanosPerRequest} for each request of the last period, and returns the number in the next one. */
+    private int runPeriod(long nanosPerRequest) {
+        loop.cpuNanos += nanosPerRequest * dispatched.size();
+        dispatched.clear();
         loop.startNextIteration();
-        assertThat(dispatched).hasSize(RequestQueue.FREE_WEIGHT + 2 * QUANTUM_WEIGHT);
+        return dispatched.size();
+    }
+
+    @Test
+    void backlogIsDispatchedInOrderAtOneBudgetPerIteration() {
+        addRequests(first, 4 * BURST_WEIGHT, 1, 0);
+        assertThat(dispatched).hasSize(BURST_WEIGHT);
+        loop.startNextIteration();
+        assertThat(dispatched).hasSize(3 * BURST_WEIGHT);
         loop.startNextIteration();
         assertThat(dispatched.stream().map(open -> open.request.id()))
-                .hasSize(1500)
+                .hasSize(4 * BURST_WEIGHT)
                 .isSorted();
         assertThat(queue.isEmpty()).isTrue();
         assertThat(loop.isIdle()).isTrue();
     }
 
     @Test
-    void callerWithFewRequestsPassesTheBacklogOfAnother() {
-        addRequests(first, 5000, 1, 0);
-        addRequests(second, RequestQueue.FREE_WEIGHT + 1, 1, 0);
-        assertThat(sumDispatchedWeight(second)).isEqualTo(RequestQueue.FREE_WEIGHT);
-    }
+    void budgetFollowsTheCpuTimeOfTheRequestsAndIgnoresAPause() {
+        addRequests(first, 100_000, 1, 0);
+        assertThat(runPeriod(TARGET_NANOS / 200)).isEqualTo(200);
 
-    @Test
-    void forwardedRenewalsAreNotLimitedToAQuantum() {
-        first.forwardingMember = true;
-        for (int index = 0; index < 3 * QUANTUM_WEIGHT; index++) {
-            queue.add(
-                    first.tryOpen(Request.newBuilder().setRenewSessions(RenewSessionsRequest.getDefaultInstance()), 1));
+        loop.nowMillis += 3000;
+        assertThat(runPeriod(TARGET_NANOS / 200)).isEqualTo(200);
+
+        assertThat(runPeriod(TARGET_NANOS)).isEqualTo(MIN_BUDGET_WEIGHT);
+        for (int period = 0; period < 50; period++) {
+            runPeriod(TARGET_NANOS / 2000);
         }
-        assertThat(dispatched).hasSize(3 * QUANTUM_WEIGHT);
+        assertThat(dispatched).hasSizeBetween(1990, 2000);
     }
 
     @Test
-    void callersShareAQuantumByWeightWhateverTheirBacklogs() {
-        blocked = true;
+    void shortPeriodWithFewRequestsBoundsTheFirstOneOfAnOverload() {
+        addRequests(first, 50, 1, 0);
+        loop.nowMillis += 5;
+        runPeriod(TARGET_NANOS / 100);
+
+        addRequests(second, 10_000, 1, 0);
+
+        assertThat(dispatched).hasSizeBetween(100, 102);
+    }
+
+    @Test
+    void thousandsOfClientsAndQueuesShareOneBudget() {
+        Stream.generate(() -> new TestSource(loop, share))
+                .limit(5000)
+                .forEach(source -> new RequestQueue<>(scheduler, this).add(source.tryOpen(TestSource.createRead(), 1)));
+
+        assertThat(dispatched).hasSize(BURST_WEIGHT);
+        assertThat(runPeriod(TARGET_NANOS)).isEqualTo(MIN_BUDGET_WEIGHT);
+    }
+
+    @Test
+    void expensiveDispatchEndsThePeriodWhateverItsWeight() {
+        millisPerDispatch = TimeUnit.NANOSECONDS.toMillis(TARGET_NANOS) / 2;
+        addRequests(first, 100, 1, 0);
+
+        assertThat(dispatched).hasSize(2);
+        assertThat(runPeriod(0)).isEqualTo(2);
+    }
+
+    @Test
+    void queuesTakeTurnsWhateverTheirNumbersOfClients() {
+        Stream.generate(() -> new TestSource(loop, share)).limit(1000).forEach(source -> addRequests(source, 10, 1, 0));
+        RequestQueue<OpenRequest> otherQueue = new RequestQueue<>(scheduler, this);
+        for (int index = 0; index < 10_000; index++) {
+            otherQueue.add(second.tryOpen(TestSource.createRead(), 1));
+        }
+
+        assertThat(runPeriod(0)).isEqualTo(2 * sumDispatchedWeight(second));
+    }
+
+    @Test
+    void callersShareABudgetByWeightWhateverTheirBacklogsAndSizes() {
+        capacity = 0;
         addRequests(first, 5000, 1, 0);
-        addRequests(second, 100, 4, 0);
-        loop.startNextIteration();
-        blocked = false;
-        queue.drain();
-        assertThat(List.of(first, second)).map(this::sumDispatchedWeight).containsOnly(QUANTUM_WEIGHT / 2);
+        addRequests(second, 100, 4 * RequestQueue.TURN_WEIGHT, 0);
+        capacity = Integer.MAX_VALUE;
+        queue.resume();
+        assertThat(List.of(first, second)).map(this::sumDispatchedWeight).containsOnly(BURST_WEIGHT / 2);
     }
 
     @Test
     void callersTakeTurnsAlthoughTheDispatcherInterruptsEachTurn() {
-        int[] capacity = {0};
-        RequestQueue slowQueue = new RequestQueue(
-                loop.loop, request -> capacity[0]-- > 0 && dispatched.add(request), () -> "no capacity");
-        for (TestSource source : List.of(first, second)) {
-            for (int index = 0; index < 1000; index++) {
-                slowQueue.add(source.tryOpen(TestSource.createRead(), 1));
-            }
-        }
+        capacity = 0;
+        addRequests(first, 1000, 1, 0);
+        addRequests(second, 1000, 1, 0);
         for (int iteration = 0; iteration < RequestQueue.TURN_WEIGHT; iteration++) {
             loop.startNextIteration();
-            capacity[0] = 4;
-            slowQueue.drain();
+            capacity = 4;
+            queue.resume();
         }
         assertThat(List.of(first, second)).map(this::sumDispatchedWeight).containsOnly(2 * RequestQueue.TURN_WEIGHT);
     }
 
     @Test
-    void sharedNodeLimitsTheWeightInFlightUntilAResponseOrATimeout() {
-        RequestQueue sharedQueue = new RequestQueue(loop.loop, dispatched::add, () -> "never blocked", _ -> true);
-        for (int index = 0; index < 5; index++) {
-            sharedQueue.add(first.tryOpen(TestSource.createRead(), InFlightLimit.MAX_WEIGHT));
-            loop.startNextIteration();
-        }
-        assertThat(dispatched).hasSize(1);
-        assertThat(loop.isIdle()).isTrue();
-
-        first.caller.finish(dispatched.getFirst());
-        loop.startNextIteration();
-        assertThat(dispatched).hasSize(2);
-
-        sharedQueue.add(second.tryOpen(TestSource.createRead(), 1));
-        assertThat(sumDispatchedWeight(second)).isOne();
-
-        loop.nowMillis += TimeUnit.NANOSECONDS.toMillis(InFlightLimit.MAX_BLOCKING_NANOS);
-        loop.startNextIteration();
-        sharedQueue.drain();
-        assertThat(sumDispatchedWeight(first)).isEqualTo(3 * InFlightLimit.MAX_WEIGHT);
-    }
-
-    @Test
     void blockedQueueSchedulesNoTaskAndSkipsFinishedRequests() {
-        blocked = true;
+        capacity = 0;
         addRequests(first, 3, 1, 0);
         assertThat(loop.isIdle()).isTrue();
         first.caller.finish(first.caller.findRequest(2));
-        blocked = false;
+        capacity = Integer.MAX_VALUE;
         addRequests(first, 1, 1, 0);
         assertThat(dispatched).map(open -> open.request.id()).containsExactly(1L, 3L, 4L);
     }
 
     @Test
-    void requestIsRefusedOnceItsTimeoutHasPassed() {
-        blocked = true;
-        addRequests(first, 1, 1, 100);
-        addRequests(first, 1, 1, 101);
+    void requestIsRefusedAfterHalfOfItsTimeout() {
+        capacity = 0;
+        addRequests(first, 1, 1, 201);
+        addRequests(first, 1, 1, 202);
         loop.nowMillis += 101;
-        blocked = false;
-        queue.drain();
+        capacity = Integer.MAX_VALUE;
+        queue.resume();
+        loop.startNextIteration();
         assertThat(first.responses)
                 .map(response -> response.getFailure().getCode())
                 .containsExactly(FailureCode.OVERLOADED);
@@ -148,13 +189,19 @@ class RequestQueueTest {
     }
 
     @Test
-    void requestIsRefusedOnArrivalOnlyBehindAnOldBacklogOfItsOwnCaller() {
-        addRequests(first, 5000, 1, 0);
+    void retryDelayGrowsWithEachRefusalAndFallsWithTime() {
+        addRequests(first, BURST_WEIGHT, 1, 0);
+        addRequests(second, 10_000, 1, 100);
         loop.nowMillis += 51;
-        addRequests(first, 1, 1, 100);
-        addRequests(first, 1, 1, 102);
-        addRequests(second, 10, 1, 100);
-        assertThat(first.responses).map(Response::getId).containsExactly(5001L);
-        assertThat(second.responses).isEmpty();
+        runPeriod(TARGET_NANOS / 100);
+
+        assertThat(second.responses.stream()
+                        .map(response -> response.getFailure().getRetryDelayMillis()))
+                .hasSize(10_000)
+                .isSorted()
+                .contains(20, 100, 1000, 2000)
+                .allMatch(delayMillis -> delayMillis >= 20 && delayMillis <= 2000);
+        loop.nowMillis += 1900;
+        assertThat(share.createRefusal(1).getRetryDelayMillis()).isEqualTo(100);
     }
 }

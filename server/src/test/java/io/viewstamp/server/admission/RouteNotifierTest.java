@@ -15,7 +15,7 @@ class RouteNotifierTest {
             Response.newBuilder().setRouteChange(Route.newBuilder().setView(1)).build();
 
     private List<TestSource> addSources(int count) {
-        RequestLimit.GroupShare share = new RequestLimit(1000).createGroupShare();
+        RequestLimit.GroupShare share = new TestLoop().createLimit(1000).createGroupShare();
         List<TestSource> sources =
                 Stream.generate(() -> new TestSource(loop, share)).limit(count).toList();
         sources.forEach(source -> source.routeNotice = notice);

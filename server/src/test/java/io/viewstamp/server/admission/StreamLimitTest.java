@@ -13,7 +13,8 @@ class StreamLimitTest {
     /** All etcd clients of an event loop share one connection. */
     @Test
     void connectionHasNoLimitOfStreamsBesideThatOfTheNamespace() {
-        TestSource source = new TestSource(new TestLoop(), new RequestLimit(1 << 20).createGroupShare());
+        TestSource source = new TestSource(
+                new TestLoop(), new TestLoop().createLimit(1 << 20).createGroupShare());
         Request.Builder watch = Request.newBuilder().setWatch(WatchRequest.getDefaultInstance());
         assertThat(Stream.generate(() -> source.tryOpen(watch, 1))
                         .limit(150_000)

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class TestLoop implements EventLoop {
     public final Loop loop;
     long nowMillis;
+    long cpuNanos;
 
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
@@ -46,6 +47,15 @@ public final class TestLoop implements EventLoop {
         for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
             tasks.remove().run();
         }
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return cpuNanos;
+    }
+
+    RequestLimit createLimit(int maxWeight) {
+        return new RequestLimit(maxWeight, new RequestScheduler(loop));
     }
 
     boolean isIdle() {

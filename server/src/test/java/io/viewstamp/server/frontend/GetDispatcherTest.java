@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +42,12 @@ class GetDispatcherTest {
             }
 
             @Override
-            public void schedule(long delayNanos, Runnable task) {}
+            public void schedule(long delayNanos, Runnable task) {
+                // Only the timers of the request scheduler are that short.
+                if (delayNanos < TimeUnit.MILLISECONDS.toNanos(10)) {
+                    tasks.add(task);
+                }
+            }
         };
         NodeRuntime runtime = (NodeRuntime) Proxy.newProxyInstance(
                 NodeRuntime.class.getClassLoader(),
@@ -81,8 +87,13 @@ class GetDispatcherTest {
 
     private int countAdmittedGets(GetDispatcher.Client client) {
         int admittedCount = 0;
-        while (admittedCount < 100_000
-                && client.tryDispatch(new ClientRequest.Get(++lastRequestId, 1, 0, new byte[1]), 1, 0) == null) {
+        int initialCount = responses.size();
+        while (admittedCount < 100_000) {
+            client.addGet(new ClientRequest.Get(++lastRequestId, 1, 0, new byte[1]), 1);
+            if (responses.size() > initialCount) {
+                assertThat(responses.removeLast().getFailureCode()).isEqualTo(FailureCode.OVERLOADED);
+                break;
+            }
             admittedCount++;
         }
         return admittedCount;
@@ -91,12 +102,11 @@ class GetDispatcherTest {
     @Test
     void fullLoopAdmitsAnotherConnectionWithinItsShareAndFailuresFreeTheLimit() {
         int limit = NodeOptions.DEFAULT.maxOpenRequests();
-        GetDispatcher.Client first = dispatcher.addClient(responses::add, () -> true, _ -> {});
-        GetDispatcher.Client second = dispatcher.addClient(responses::add, () -> true, _ -> {});
+        GetDispatcher.Client first = dispatcher.addClient(responses::add, () -> true, _ -> {}, (_, _) -> {});
+        GetDispatcher.Client second = dispatcher.addClient(responses::add, () -> true, _ -> {}, (_, _) -> {});
 
         assertThat(countAdmittedGets(first)).isEqualTo(limit);
         assertThat(countAdmittedGets(second)).isEqualTo(limit / 2);
-        second.close();
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
@@ -105,6 +115,21 @@ class GetDispatcherTest {
                 .hasSize(limit + limit / 2)
                 .allMatch(response -> response.getFailureCode() == FailureCode.NOT_PRIMARY);
         assertThat(countAdmittedGets(first)).isEqualTo(limit);
+    }
+
+    @Test
+    void waitingGetsOfAClosedConnectionFreeTheLimit() {
+        int limit = NodeOptions.DEFAULT.maxOpenRequests();
+        GetDispatcher.Client first = dispatcher.addClient(responses::add, () -> true, _ -> {}, (_, _) -> {});
+        assertThat(countAdmittedGets(first)).isEqualTo(limit);
+
+        first.close();
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+
+        assertThat(countAdmittedGets(dispatcher.addClient(responses::add, () -> true, _ -> {}, (_, _) -> {})))
+                .isEqualTo(limit);
     }
 
     @ParameterizedTest

@@ -23,7 +23,6 @@ import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,12 +89,31 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("The first deletion of each client takes its waiting puts past the write rate")
     void newClientsThatDeleteKeysObeyTheWriteRate() {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
 
         assertThat(runJobs()).isLessThanOrEqualTo(2L * JOB_SECONDS * LOW_RATE);
+    }
+
+    @Test
+    void sessionCallsLetNoPutsBypassTheWriteRateOrStarveOtherClients() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(RATE));
+        ScriptedClient light = new ScriptedClient(cluster, "light");
+
+        ClosedLoop sessionLoad = new ClosedLoop(
+                16,
+                () -> client.namespace
+                        .putAsync("job", "")
+                        .thenCompose(_ -> client.namespace.openSessionAsync(Duration.ofSeconds(10)))
+                        .thenCompose(Session::closeAsync));
+        ClosedLoop lightLoad = new ClosedLoop(4, () -> light.namespace.putAsync("light", ""));
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat((sessionLoad.getSuccessCount() + lightLoad.getSuccessCount()) / DURATION_SECONDS)
+                .isBetween(RATE * 9 / 10, RATE * 11 / 10);
+        assertThat(lightLoad.getSuccessCount() / DURATION_SECONDS).isGreaterThan(RATE * 3 / 10);
     }
 
     /** New clients each send puts and then a deletion. Returns the number of puts that succeed within {@link #JOB_SECONDS}. */
@@ -129,7 +147,6 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("The gets of all connections of a loop share batches, which count as one client")
     void clientsShareTheReadRateWhateverTheirConcurrency() {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setReadsPerSecond(RATE));
@@ -206,9 +223,8 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
         configure(NamespaceConfiguration.newBuilder().setReadsPerSecond(1));
         ClosedLoop load = new ClosedLoop(50, () -> client.namespace.getAsync("key"));
         cluster.runForMillis(1000);
-        // One token admits a whole batch of gets, whose debt then blocks the others.
-        int firstBatchSize = load.getSuccessCount();
-        assertThat(firstBatchSize).isLessThanOrEqualTo(GetBatch.MAX_GET_COUNT);
+        int initialCount = load.getSuccessCount();
+        assertThat(initialCount).isLessThanOrEqualTo(2);
         RangeRequest.Builder predecessor = RangeRequest.newBuilder()
                 .setKey(ByteString.copyFromUtf8("lock/"))
                 .setRangeEnd(ByteString.copyFromUtf8("lock0"))
@@ -229,7 +245,7 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
         cluster.runForMillis(300);
 
         assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
-        assertThat(load.getSuccessCount()).isEqualTo(firstBatchSize);
+        assertThat(load.getSuccessCount()).isEqualTo(initialCount);
     }
 
     @Test

@@ -1,0 +1,36 @@
+package io.viewstamp.server.admission;
+
+import io.viewstamp.statemachine.codec.ClientRequest;
+import java.util.concurrent.TimeUnit;
+
+/** What a {@link RequestQueue} knows of a request. */
+public abstract class QueuedRequest {
+    public final ClientRequest request;
+    public final long arrivalNanos;
+
+    /** The estimated cost of its execution, in small requests. */
+    public final int queueWeight;
+
+    /** The time from the arrival to the latest attempt to dispatch it. */
+    public long queueDelayNanos;
+
+    protected QueuedRequest(ClientRequest request, int queueWeight, long arrivalNanos) {
+        this.request = request;
+        this.queueWeight = queueWeight;
+        this.arrivalNanos = arrivalNanos;
+    }
+
+    /** Identifies the client that takes turns. The requests with one key keep their order. */
+    protected abstract Object getBacklogKey();
+
+    /** Returns false once the request has ended in the queue, as when its connection has closed. */
+    protected boolean isOpen() {
+        return true;
+    }
+
+    /** Returns the longest wait after which the rest of the timeout suffices for the execution. */
+    final long getMaxWaitNanos() {
+        long timeoutMillis = Integer.toUnsignedLong(request.timeoutMillis());
+        return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 2;
+    }
+}

@@ -1,0 +1,161 @@
+package io.viewstamp.server.admission;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.server.transport.Loop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the time that one loop spends on ordinary requests between two flushes, so that peers and renewals do not wait for
+ * the offered load. The loop dispatches one budget per period. Further requests wait in their {@link RequestQueue queues},
+ * which take turns.
+ *
+ * <p>Most of a request's cost follows its dispatch: the execution after a quorum's response, and the system calls. So the
+ * budget is a weight, which follows the loop's recent CPU time per dispatched weight. Unlike the elapsed time, that does not
+ * grow with a pause or a wait for a core. See journal/decisions/request-scheduler.md.
+ */
+public final class RequestScheduler {
+    /** The CPU time of a period whose budget is used up, including all other work of the loop. */
+    static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Below the target, so that a loop with a backlog is never idle. A period also includes at least one flush. */
+    static final long MIN_PERIOD_NANOS = TARGET_NANOS / 2;
+
+    /** Smaller batches would leave a slow loop no time beside its system calls. */
+    static final int MIN_BUDGET_WEIGHT = 64;
+
+    /** The largest budget after a period with few requests. */
+    static final int BURST_WEIGHT = 1024;
+
+    static final int TURN_WEIGHT = 64;
+
+    /** The share of the earlier periods in the averages. */
+    private static final double DECAY_FACTOR = 0.75;
+
+    /** The retry delay grows while more than one request is refused for this many that the loop can serve. */
+    private static final int REQUESTS_PER_REFUSAL = 8;
+
+    private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Loop loop;
+    private final RoundRobin<RequestQueue<?>> readyQueues = new RoundRobin<>(TURN_WEIGHT);
+    private final Runnable nextPeriodTask = this::runNextPeriod;
+    private long budgetWeight = BURST_WEIGHT;
+    private double recentWeight;
+    private double recentCpuNanos;
+
+    /** The time to which the latest refusal has deferred its client. */
+    private long retryNanos;
+
+    // Of the current period.
+    private long startNanos;
+    private long startCpuNanos;
+    private long startIteration;
+    private long dispatchedWeight;
+
+    public RequestScheduler(Loop loop) {
+        this.loop = loop;
+        this.startNanos = loop.getNanoTime();
+        this.retryNanos = startNanos;
+    }
+
+    long getNanoTime() {
+        return loop.getNanoTime();
+    }
+
+    /** Returns true if a request may be dispatched now, without a turn. The caller must then {@link #charge} it. */
+    boolean hasSpareBudget(long nowNanos) {
+        if (!readyQueues.isEmpty()) {
+            return false;
+        }
+        long elapsedNanos = nowNanos - startNanos;
+        if (elapsedNanos >= MIN_PERIOD_NANOS && loop.getIterationNumber() != startIteration) {
+            // The work of a long time without requests is not their cost.
+            startPeriod(nowNanos, Math.min(1, (double) TARGET_NANOS / elapsedNanos));
+        }
+        return hasBudget(nowNanos);
+    }
+
+    /** The elapsed time stops requests whose dispatch is far more expensive than their weight suggests. */
+    private boolean hasBudget(long nowNanos) {
+        return dispatchedWeight < budgetWeight && nowNanos - startNanos < TARGET_NANOS;
+    }
+
+    void charge(int weight) {
+        dispatchedWeight += weight;
+    }
+
+    /** Gives {@code queue} turns until it is empty or blocked. */
+    void addReadyQueue(RequestQueue<?> queue) {
+        boolean wasIdle = readyQueues.isEmpty();
+        boolean hasSpareBudget = hasSpareBudget(loop.getNanoTime());
+        readyQueues.add(queue);
+        if (hasSpareBudget) {
+            runQueues();
+        } else if (wasIdle) {
+            scheduleNextPeriod();
+        }
+    }
+
+    private void runQueues() {
+        for (long nowNanos = loop.getNanoTime(); hasBudget(nowNanos); nowNanos = loop.getNanoTime()) {
+            RequestQueue<?> queue = readyQueues.selectCurrent();
+            readyQueues.chargeCurrent(queue.dispatchNextRequest(nowNanos));
+            if (!queue.isReady()) {
+                readyQueues.removeCurrent();
+            }
+            if (readyQueues.isEmpty()) {
+                return;
+            }
+        }
+        scheduleNextPeriod();
+    }
+
+    private void scheduleNextPeriod() {
+        long remainingNanos = startNanos + MIN_PERIOD_NANOS - loop.getNanoTime();
+        if (remainingNanos > 0) {
+            loop.defer(() -> loop.schedule(remainingNanos, nextPeriodTask));
+        } else {
+            loop.runInNextIteration(nextPeriodTask);
+        }
+    }
+
+    private void runNextPeriod() {
+        startPeriod(loop.getNanoTime(), 1);
+        runQueues();
+    }
+
+    /** {@code cpuShare} is the part of the CPU time since the previous start that counts. */
+    private void startPeriod(long nowNanos, double cpuShare) {
+        long cpuNanos = loop.getCpuNanos();
+        recentWeight = DECAY_FACTOR * recentWeight + dispatchedWeight;
+        recentCpuNanos = DECAY_FACTOR * recentCpuNanos + cpuShare * (cpuNanos - startCpuNanos);
+        budgetWeight = Math.clamp(
+                (long) (TARGET_NANOS * (recentWeight + 1) / (recentCpuNanos + 1)),
+                MIN_BUDGET_WEIGHT,
+                Math.max(BURST_WEIGHT, 2 * dispatchedWeight));
+        startNanos = nowNanos;
+        startCpuNanos = cpuNanos;
+        startIteration = loop.getIterationNumber();
+        dispatchedWeight = 0;
+    }
+
+    /**
+     * Returns the refusal of a request with {@code weight}. Each one defers its client a little longer than the previous
+     * one, so the clients return one after another, and the delay settles where refusals take little of the loop's time.
+     */
+    Failure createRefusal(int weight, String message) {
+        long nowNanos = loop.getNanoTime();
+        double nanosPerWeight = recentCpuNanos / (recentWeight + 1);
+        long delayNanos = Math.min(
+                Math.max(0, retryNanos - nowNanos) + (long) (REQUESTS_PER_REFUSAL * nanosPerWeight * weight),
+                MAX_RETRY_DELAY_NANOS);
+        retryNanos = nowNanos + delayNanos;
+        return Failure.newBuilder()
+                .setCode(FailureCode.OVERLOADED)
+                .setMessage(message)
+                .setRetryDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(Math.max(delayNanos, MIN_RETRY_DELAY_NANOS)))
+                .build();
+    }
+}
