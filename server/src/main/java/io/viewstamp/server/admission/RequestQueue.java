@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The requests of one kind to one group that wait for their loop's {@link RequestScheduler}, or for an event of the group.
- * Their clients take turns. A request that has waited for half of its timeout is refused.
+ * Their clients take turns. A request is refused if it has waited for half of its timeout, or is expected to.
  */
 public final class RequestQueue<R extends QueuedRequest> {
     /** The responses of one turn share a system call. */
@@ -27,10 +27,23 @@ public final class RequestQueue<R extends QueuedRequest> {
         }
     }
 
+    /** The waiting requests of one client. */
+    private final class Backlog {
+        final ArrayDeque<R> requests = new ArrayDeque<>(2);
+        long weight;
+
+        void addWeight(int addedWeight) {
+            weight += addedWeight;
+            waitingWeight += addedWeight;
+            scheduler.addWaitingWeight(addedWeight);
+        }
+    }
+
     private final RequestScheduler scheduler;
     private final Dispatcher<R> dispatcher;
-    private final Map<Object, ArrayDeque<R>> backlogsByKey = new HashMap<>(0);
-    private final RoundRobin<ArrayDeque<R>> backlogs = new RoundRobin<>(TURN_WEIGHT);
+    private final Map<Object, Backlog> backlogsByKey = new HashMap<>(0);
+    private final RoundRobin<Backlog> backlogs = new RoundRobin<>(TURN_WEIGHT);
+    private long waitingWeight;
 
     /** The scheduler gives this queue turns. */
     private boolean isReady;
@@ -66,14 +79,27 @@ public final class RequestQueue<R extends QueuedRequest> {
         if (isAttempted && (tryRefuse(request, nowNanos) || tryDispatch(request))) {
             return;
         }
-        ArrayDeque<R> backlog = backlogsByKey.computeIfAbsent(request.getBacklogKey(), _ -> new ArrayDeque<>(2));
-        if (backlog.isEmpty()) {
+        Backlog backlog = backlogsByKey.get(request.getBacklogKey());
+        long waitNanos = estimateWaitNanos((backlog == null ? 0 : backlog.weight) + request.queueWeight);
+        if (waitNanos > request.getMaxWaitNanos()) {
+            dispatcher.refuse(request, createLateRefusal(request, waitNanos));
+            return;
+        }
+        if (backlog == null) {
+            backlog = new Backlog();
+            backlogsByKey.put(request.getBacklogKey(), backlog);
             backlogs.add(backlog);
         }
-        backlog.add(request);
+        backlog.requests.add(request);
+        backlog.addWeight(request.queueWeight);
         if (!isAttempted) {
             resume();
         }
+    }
+
+    /** Each other client may dispatch as much as one with {@code clientWeight}, so the deepest backlogs are refused first. */
+    private long estimateWaitNanos(long clientWeight) {
+        return isBlocked ? 0 : scheduler.estimateWaitNanos(Math.min(waitingWeight, clientWeight * backlogs.getSize()));
     }
 
     /** Dispatches {@code request} if the backlog waits for an event that this request does not need. */
@@ -97,8 +123,8 @@ public final class RequestQueue<R extends QueuedRequest> {
 
     /** Returns the weight that it has dispatched. */
     int dispatchNextRequest(long nowNanos) {
-        ArrayDeque<R> backlog = backlogs.selectCurrent();
-        R request = backlog.getFirst();
+        Backlog backlog = backlogs.selectCurrent();
+        R request = backlog.requests.getFirst();
         boolean isSkipped = !request.isOpen() || tryRefuse(request, nowNanos);
         if (!isSkipped && !tryDispatch(request)) {
             isReady = false;
@@ -106,8 +132,9 @@ public final class RequestQueue<R extends QueuedRequest> {
         }
         int weight = isSkipped ? 0 : request.queueWeight;
         backlogs.chargeCurrent(weight);
-        backlog.remove();
-        if (backlog.isEmpty()) {
+        backlog.requests.remove();
+        backlog.addWeight(-request.queueWeight);
+        if (backlog.requests.isEmpty()) {
             backlogs.removeCurrent();
             backlogsByKey.remove(request.getBacklogKey());
         }
@@ -131,12 +158,14 @@ public final class RequestQueue<R extends QueuedRequest> {
                 request,
                 isBlocked
                         ? Failures.createOverloaded(dispatcher.describeBlockingCause())
-                        : scheduler.createRefusal(request.queueWeight, describeLateness(request)));
+                        : createLateRefusal(request, request.queueDelayNanos));
         return true;
     }
 
-    private static String describeLateness(QueuedRequest request) {
-        return "requests wait " + TimeUnit.NANOSECONDS.toMillis(request.queueDelayNanos)
-                + " ms for the event loop, too long for timeout_millis=" + request.request.timeoutMillis();
+    private Failure createLateRefusal(R request, long waitNanos) {
+        return scheduler.createRefusal(
+                request.queueWeight,
+                "requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)
+                        + " ms for the event loop, too long for timeout_millis=" + request.request.timeoutMillis());
     }
 }

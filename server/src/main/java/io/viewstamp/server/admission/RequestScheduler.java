@@ -35,6 +35,9 @@ public final class RequestScheduler {
     /** The retry delay grows while more than one request is refused for this many that the loop can serve. */
     private static final int REQUESTS_PER_REFUSAL = 8;
 
+    /** Until then the averages may be those of a nearly idle loop, whose requests share no system call. */
+    private static final long MIN_SATURATED_NANOS = 5 * TARGET_NANOS;
+
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -45,7 +48,13 @@ public final class RequestScheduler {
     private double recentWeight;
     private double recentCpuNanos;
 
-    /** The time to which the latest refusal has deferred its client. */
+    /** The CPU time of the consecutive periods that have ended with a backlog. */
+    private long saturatedNanos;
+
+    /** Of all queues. */
+    private long waitingWeight;
+
+    /** The end of the longest retry delay. */
     private long retryNanos;
 
     // Of the current period.
@@ -71,6 +80,7 @@ public final class RequestScheduler {
         }
         long elapsedNanos = nowNanos - startNanos;
         if (elapsedNanos >= MIN_PERIOD_NANOS && loop.getIterationNumber() != startIteration) {
+            saturatedNanos = 0;
             // The work of a long time without requests is not their cost.
             startPeriod(nowNanos, Math.min(1, (double) TARGET_NANOS / elapsedNanos));
         }
@@ -84,6 +94,21 @@ public final class RequestScheduler {
 
     void charge(int weight) {
         dispatchedWeight += weight;
+    }
+
+    void addWaitingWeight(int weight) {
+        waitingWeight += weight;
+    }
+
+    /** Estimates the time until a queue has dispatched {@code queueWeight}, while the others take their turns. */
+    long estimateWaitNanos(long queueWeight) {
+        return saturatedNanos < MIN_SATURATED_NANOS
+                ? 0
+                : (long) (getNanosPerWeight() * Math.min(waitingWeight, queueWeight * readyQueues.getSize()));
+    }
+
+    private double getNanosPerWeight() {
+        return (recentCpuNanos + 1) / (recentWeight + 1);
     }
 
     /** Gives {@code queue} turns until it is empty or blocked. */
@@ -122,7 +147,9 @@ public final class RequestScheduler {
     }
 
     private void runNextPeriod() {
+        long previousCpuNanos = startCpuNanos;
         startPeriod(loop.getNanoTime(), 1);
+        saturatedNanos += startCpuNanos - previousCpuNanos;
         runQueues();
     }
 
@@ -132,7 +159,7 @@ public final class RequestScheduler {
         recentWeight = DECAY_FACTOR * recentWeight + dispatchedWeight;
         recentCpuNanos = DECAY_FACTOR * recentCpuNanos + cpuShare * (cpuNanos - startCpuNanos);
         budgetWeight = Math.clamp(
-                (long) (TARGET_NANOS * (recentWeight + 1) / (recentCpuNanos + 1)),
+                (long) (TARGET_NANOS / getNanosPerWeight()),
                 MIN_BUDGET_WEIGHT,
                 Math.max(BURST_WEIGHT, 2 * dispatchedWeight));
         startNanos = nowNanos;
@@ -142,20 +169,19 @@ public final class RequestScheduler {
     }
 
     /**
-     * Returns the refusal of a request with {@code weight}. Each one defers its client a little longer than the previous
-     * one, so the clients return one after another, and the delay settles where refusals take little of the loop's time.
+     * Returns the refusal of a request with {@code weight}. Each one lengthens the longest retry delay, which falls with
+     * time, and so settles where refusals take little of the loop's time. A random part of it spreads the clients' retries.
      */
     Failure createRefusal(int weight, String message) {
         long nowNanos = loop.getNanoTime();
-        double nanosPerWeight = recentCpuNanos / (recentWeight + 1);
         long delayNanos = Math.min(
-                Math.max(0, retryNanos - nowNanos) + (long) (REQUESTS_PER_REFUSAL * nanosPerWeight * weight),
+                Math.max(0, retryNanos - nowNanos) + (long) (REQUESTS_PER_REFUSAL * getNanosPerWeight() * weight),
                 MAX_RETRY_DELAY_NANOS);
         retryNanos = nowNanos + delayNanos;
         return Failure.newBuilder()
                 .setCode(FailureCode.OVERLOADED)
                 .setMessage(message)
-                .setRetryDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(Math.max(delayNanos, MIN_RETRY_DELAY_NANOS)))
+                .setRetryDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(Math.max(loop.getRandom().nextLong(delayNanos + 1), MIN_RETRY_DELAY_NANOS)))
                 .build();
     }
 }

@@ -25,6 +25,10 @@ final class RoundRobin<T> {
         return turns.isEmpty();
     }
 
+    int getSize() {
+        return turns.size();
+    }
+
     void add(T entry) {
         turns.add(new Turn<>(entry, turnWeight));
     }

@@ -36,13 +36,15 @@ final class RefusedWrites {
             return null;
         }
         WriteNumbers numbers = WriteNumbers.of(request);
-        RefusedWrite refused = writesByClientId.computeIfPresent(
-                numbers.clientId(),
-                (_, write) -> numbers.lowestPendingNumber() <= write.requestNumber()
-                                && write.requestNumber() < numbers.requestNumber()
-                        ? write
-                        : null);
-        return refused == null ? null : refused.refusal();
+        RefusedWrite refused = writesByClientId.get(numbers.clientId());
+        if (refused == null || numbers.requestNumber() < refused.requestNumber()) {
+            return null;
+        }
+        if (numbers.requestNumber() == refused.requestNumber() || numbers.lowestPendingNumber() > refused.requestNumber()) {
+            writesByClientId.remove(numbers.clientId());
+            return null;
+        }
+        return refused.refusal();
     }
 
     void clear() {
