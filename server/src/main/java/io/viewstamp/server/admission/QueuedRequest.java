@@ -31,6 +31,6 @@ public abstract class QueuedRequest {
     /** Returns the longest wait after which the rest of the timeout suffices for the execution. */
     final long getMaxWaitNanos() {
         long timeoutMillis = Integer.toUnsignedLong(request.timeoutMillis());
-        return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 2;
+        return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 3;
     }
 }

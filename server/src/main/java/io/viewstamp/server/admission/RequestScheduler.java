@@ -22,7 +22,7 @@ public final class RequestScheduler {
     static final long MIN_PERIOD_NANOS = TARGET_NANOS / 2;
 
     /** Smaller batches would leave a slow loop no time beside its system calls. */
-    static final int MIN_BUDGET_WEIGHT = 64;
+    static final int MIN_BUDGET_WEIGHT = 128;
 
     /** The largest budget after a period with few requests. */
     static final int BURST_WEIGHT = 1024;
@@ -181,7 +181,8 @@ public final class RequestScheduler {
         return Failure.newBuilder()
                 .setCode(FailureCode.OVERLOADED)
                 .setMessage(message)
-                .setRetryDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(Math.max(loop.getRandom().nextLong(delayNanos + 1), MIN_RETRY_DELAY_NANOS)))
+                .setRetryDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(
+                        Math.max(loop.getRandom().nextLong(delayNanos + 1), MIN_RETRY_DELAY_NANOS)))
                 .build();
     }
 }

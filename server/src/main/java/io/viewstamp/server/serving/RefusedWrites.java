@@ -40,7 +40,8 @@ final class RefusedWrites {
         if (refused == null || numbers.requestNumber() < refused.requestNumber()) {
             return null;
         }
-        if (numbers.requestNumber() == refused.requestNumber() || numbers.lowestPendingNumber() > refused.requestNumber()) {
+        if (numbers.requestNumber() == refused.requestNumber()
+                || numbers.lowestPendingNumber() > refused.requestNumber()) {
             writesByClientId.remove(numbers.clientId());
             return null;
         }

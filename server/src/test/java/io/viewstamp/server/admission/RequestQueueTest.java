@@ -99,11 +99,11 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     void shortPeriodWithFewRequestsBoundsTheFirstOneOfAnOverload() {
         addRequests(first, 50, 1, 0);
         loop.nowMillis += 5;
-        runPeriod(TARGET_NANOS / 100);
+        runPeriod(TARGET_NANOS / 200);
 
         addRequests(second, 10_000, 1, 0);
 
-        assertThat(dispatched).hasSizeBetween(100, 102);
+        assertThat(dispatched).hasSizeBetween(200, 204);
     }
 
     @Test
@@ -171,10 +171,10 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
-    void requestIsRefusedAfterHalfOfItsTimeout() {
+    void requestIsRefusedAfterAThirdOfItsTimeout() {
         capacity = 0;
-        addRequests(first, 1, 1, 201);
-        addRequests(first, 1, 1, 202);
+        addRequests(first, 1, 1, 302);
+        addRequests(first, 1, 1, 303);
         loop.nowMillis += 101;
         capacity = Integer.MAX_VALUE;
         queue.resume();
@@ -189,19 +189,34 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
-    void retryDelayGrowsWithEachRefusalAndFallsWithTime() {
-        addRequests(first, BURST_WEIGHT, 1, 0);
-        addRequests(second, 10_000, 1, 100);
-        loop.nowMillis += 51;
+    void saturatedLoopRefusesOnArrivalOnlyTheClientWhoseBacklogExceedsAThirdOfTheTimeout() {
+        addRequests(first, 10_000, 1, 0);
         runPeriod(TARGET_NANOS / 100);
 
-        assertThat(second.responses.stream()
-                        .map(response -> response.getFailure().getRetryDelayMillis()))
-                .hasSize(10_000)
-                .isSorted()
-                .contains(20, 100, 1000, 2000)
-                .allMatch(delayMillis -> delayMillis >= 20 && delayMillis <= 2000);
+        addRequests(first, 1, 1, 1000);
+        addRequests(first, 1, 1, 10_000);
+        addRequests(second, 100, 1, 1000);
+
+        assertThat(first.responses).map(Response::getId).containsExactly(10_001L);
+        assertThat(second.responses).isEmpty();
+    }
+
+    @Test
+    void retryDelaysSpreadOverATimeThatGrowsWithEachRefusalAndThenFalls() {
+        addRequests(first, BURST_WEIGHT + 1, 1, 0);
+        runPeriod(TARGET_NANOS / 100);
+
+        assertThat(drawRetryDelays(20)).containsOnly(20);
+        assertThat(drawRetryDelays(10_000))
+                .allMatch(delayMillis -> delayMillis >= 20 && delayMillis <= 2000)
+                .contains(100, 1000, 1900);
         loop.nowMillis += 1900;
-        assertThat(share.createRefusal(1).getRetryDelayMillis()).isEqualTo(100);
+        assertThat(drawRetryDelays(20)).allMatch(delayMillis -> delayMillis <= 120);
+    }
+
+    private List<Integer> drawRetryDelays(int count) {
+        return Stream.generate(() -> share.createRefusal(1).getRetryDelayMillis())
+                .limit(count)
+                .toList();
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.runtime.CpuCosts;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +34,6 @@ class ClusterOverloadTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("read rounds and further writes wait behind the writes in the peer links until their timeout")
     void overloadThatFillsThePeerLinksStarvesNoClient() {
         startCluster();
         cluster.network.setSendBufferBytes(12 * 1024);

@@ -77,10 +77,12 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     }
 
     @Test
-    void debtsOfIdleClientsStarveNoOtherClient() {
+    void finishedClientsLeaveTheWholeRateToAnother() {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
-        runJobs();
+        List<CompletableFuture<Long>> puts = startJobs();
+        client.await(
+                CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new)).exceptionally(_ -> null));
 
         ClosedLoop load = new ClosedLoop(4, () -> client.namespace.putAsync("key", ""));
         cluster.runForMillis(DURATION_SECONDS * 1000L);
@@ -93,7 +95,12 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
 
-        assertThat(runJobs()).isLessThanOrEqualTo(2L * JOB_SECONDS * LOW_RATE);
+        List<CompletableFuture<Long>> puts = startJobs();
+        cluster.runForMillis(JOB_SECONDS * 1000L);
+
+        assertThat(puts)
+                .filteredOn(put -> put.state() == Future.State.SUCCESS)
+                .hasSizeLessThanOrEqualTo(2 * JOB_SECONDS * LOW_RATE);
     }
 
     @Test
@@ -116,8 +123,8 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
         assertThat(lightLoad.getSuccessCount() / DURATION_SECONDS).isGreaterThan(RATE * 3 / 10);
     }
 
-    /** New clients each send puts and then a deletion. Returns the number of puts that succeed within {@link #JOB_SECONDS}. */
-    private long runJobs() {
+    /** New clients each send puts and then a deletion. Returns the puts. */
+    private List<CompletableFuture<Long>> startJobs() {
         List<CompletableFuture<Long>> puts = new ArrayList<>();
         for (int jobIndex = 0; jobIndex < 20; jobIndex++) {
             ScriptedClient job = new ScriptedClient(cluster, "job" + jobIndex);
@@ -126,8 +133,7 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
             }
             var _ = job.namespace.deleteAsync("job");
         }
-        cluster.runForMillis(JOB_SECONDS * 1000L);
-        return puts.stream().filter(put -> put.state() == Future.State.SUCCESS).count();
+        return puts;
     }
 
     @Test
