@@ -1,60 +1,72 @@
 package io.viewstamp.server.admission;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
- * Bounds the cost of the writes that one group has dispatched and not yet answered, while other groups use the node. The links,
- * WALs and loops of all members serve writes in order, so a write of another group waits for that much in each. See
+ * Bounds the cost of the writes that one group has dispatched and not yet answered, while they would delay others. The links,
+ * WALs and loops of all members serve writes in order, so any other request waits for that much in each. See
  * journal/decisions/tenants.md.
  */
 public final class InFlightLimit {
-    static final int MAX_WEIGHT = 512;
+    /** While other groups use the node. */
+    static final int MAX_SHARED_WEIGHT = 512;
 
-    /** Writes that take longer wait for a slow disk or link, so they stop counting. Otherwise that delay would set the rate. */
+    /** Writes that take longer wait for a slow disk or link, so they stop counting toward that limit. */
     static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final LongPredicate isNodeShared;
+    private final BooleanSupplier areLinksBacklogged;
     private final Runnable capacityListener;
-    private long weight;
-    private long fullSinceNanos;
+    private long totalWeight;
+    private boolean isCapacityAwaited;
 
-    /** Only the requests of this generation count. */
+    /** Of the requests of the current generation. */
+    private long recentWeight;
+
+    private long fullSinceNanos;
     private int generation;
 
-    /** {@code isNodeShared} receives the current time. {@code capacityListener} runs when a response frees a full limit. */
-    public InFlightLimit(LongPredicate isNodeShared, Runnable capacityListener) {
+    /**
+     * @param isNodeShared receives the current time
+     * @param areLinksBacklogged tells whether further writes would only wait in the queues of the links
+     * @param capacityListener runs after a response that may have freed the limit
+     */
+    public InFlightLimit(LongPredicate isNodeShared, BooleanSupplier areLinksBacklogged, Runnable capacityListener) {
         this.isNodeShared = isNodeShared;
+        this.areLinksBacklogged = areLinksBacklogged;
         this.capacityListener = capacityListener;
     }
 
+    /** A group without a write in flight always has capacity, so the links' other groups cannot starve it. */
     public boolean hasCapacity(long nowNanos) {
-        if (weight < MAX_WEIGHT) {
-            return true;
+        if (recentWeight >= MAX_SHARED_WEIGHT
+                && !(nowNanos - fullSinceNanos < MAX_BLOCKING_NANOS && isNodeShared.test(nowNanos))) {
+            recentWeight = 0;
+            generation++;
         }
-        if (nowNanos - fullSinceNanos < MAX_BLOCKING_NANOS && isNodeShared.test(nowNanos)) {
-            return false;
-        }
-        weight = 0;
-        generation++;
-        return true;
+        boolean hasCapacity =
+                recentWeight < MAX_SHARED_WEIGHT && (totalWeight == 0 || !areLinksBacklogged.getAsBoolean());
+        isCapacityAwaited |= !hasCapacity;
+        return hasCapacity;
     }
 
     public void addRequest(OpenRequest request, long nowNanos) {
-        if (weight < MAX_WEIGHT) {
+        if (recentWeight < MAX_SHARED_WEIGHT) {
             fullSinceNanos = nowNanos;
         }
-        weight += request.queueWeight;
+        totalWeight += request.queueWeight;
+        recentWeight += request.queueWeight;
         request.inFlightLimit = this;
         request.limitGeneration = generation;
     }
 
     void removeRequest(OpenRequest request) {
-        if (request.limitGeneration != generation) {
-            return;
-        }
-        weight -= request.queueWeight;
-        if (weight < MAX_WEIGHT && weight + request.queueWeight >= MAX_WEIGHT) {
+        totalWeight -= request.queueWeight;
+        recentWeight -= request.limitGeneration == generation ? request.queueWeight : 0;
+        if (isCapacityAwaited) {
+            isCapacityAwaited = false;
             capacityListener.run();
         }
     }

@@ -20,7 +20,7 @@ public final class RequestLimit {
     /** Covers the renewals of a client that gets no response for many TTLs. */
     static final int GUARANTEED_PRIORITY_WEIGHT = 64;
 
-    private final int maxWeight;
+    private final long maxWeight;
     private final RequestScheduler scheduler;
     private final String refusalMessage;
     private long openWeight;
@@ -60,7 +60,7 @@ public final class RequestLimit {
         /** As {@link #hasCapacity}, for the requests with priority. Only a caller that floods the node with them lacks it. */
         boolean hasPriorityCapacity(long callerPriorityWeight) {
             return callerPriorityWeight < GUARANTEED_PRIORITY_WEIGHT
-                    || (openWeight < (long) PRIORITY_LIMIT_FACTOR * maxWeight && callerPriorityWeight < 2L * maxWeight);
+                    || (openWeight < PRIORITY_LIMIT_FACTOR * maxWeight && callerPriorityWeight < 2 * maxWeight);
         }
 
         public void onCallerWeightChanged(long oldWeight, long newWeight) {

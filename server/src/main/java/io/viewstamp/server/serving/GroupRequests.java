@@ -82,6 +82,8 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
     /** False only if all queues are empty. Spares each message of the group a look at them. */
     private boolean mayHaveParkedRequests;
 
+    private long linkCheckIteration = -1;
+    private boolean wereLinksBacklogged;
     private boolean redirecting;
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
@@ -108,7 +110,8 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
         this.priorityRequests = new RequestQueue<>(servingLoop.getRequestScheduler(), this);
         this.reads = new RequestQueue<>(servingLoop.getRequestScheduler(), this);
         this.writes = new RequestQueue<>(servingLoop.getRequestScheduler(), this);
-        this.inFlightWrites = new InFlightLimit(isNodeShared, () -> loop.defer(writes::resume));
+        this.inFlightWrites =
+                new InFlightLimit(isNodeShared, this::areLinksBacklogged, () -> loop.defer(writes::resume));
         this.rateLimits = new RateLimits(loop::getNanoTime, this::enqueueRequest);
         this.limit = servingLoop.getRequestLimit().createGroupShare();
         this.forwarder = new RequestForwarder(loop, channel, replica::getRoute);
@@ -299,6 +302,31 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
 
     private boolean hasReplicationCapacity() {
         return inFlightWrites.hasCapacity(loop.getNanoTime());
+    }
+
+    /** The links change little within an iteration, so they are checked once in each. */
+    private boolean areLinksBacklogged() {
+        if (linkCheckIteration != loop.getIterationNumber()) {
+            linkCheckIteration = loop.getIterationNumber();
+            String primary = replica.findPrimaryForForwarding();
+            wereLinksBacklogged = primary == null ? isQuorumBacklogged() : channel.isBacklogged(primary);
+        }
+        return wereLinksBacklogged;
+    }
+
+    /** A slow minority delays no write. */
+    private boolean isQuorumBacklogged() {
+        if (!replica.isServing()) {
+            return false;
+        }
+        List<String> peers = replica.listReachablePeers();
+        int backloggedCount = 0;
+        for (String node : peers) {
+            backloggedCount += channel.isBacklogged(node) ? 1 : 0;
+        }
+        return backloggedCount > 0
+                && 1 + peers.size() - backloggedCount
+                        < replica.getReplica().getConfiguration().getQuorumSize();
     }
 
     private void dispatchAsBackup(OpenRequest open) {

@@ -29,6 +29,11 @@ public final class MemberChannel {
         return Math.min(transport.getFeatureLevel(getNodeName()), transport.getFeatureLevel(node));
     }
 
+    /** See {@link Transport#isBacklogged}. */
+    boolean isBacklogged(String node) {
+        return transport.isBacklogged(loop, node);
+    }
+
     void sendMessage(String node, ServingMessage.Builder message) {
         transport.sendServingMessage(loop, node, groupId, message.build());
     }

@@ -166,6 +166,11 @@ final class PeerConnections {
         }
     }
 
+    boolean isBacklogged(String node) {
+        PeerLink link = links.get(node);
+        return link != null && link.isBacklogged();
+    }
+
     void retryNow(String node) {
         for (Map<String, PeerLink> table : List.of(links, stateTransferLinks, renewalLinks)) {
             PeerLink link = table.get(node);

@@ -127,6 +127,11 @@ final class PeerLink implements ChannelListener {
         }
     }
 
+    /** Returns true while frames wait for a full send buffer. */
+    boolean isBacklogged() {
+        return channel != null && !queue.isEmpty();
+    }
+
     /** The peer is alive, or its address or this node's cluster id has changed. */
     void retryNow() {
         if (!address.equals(transport.getAddress(node))) {

@@ -205,6 +205,11 @@ public final class Transport {
                 && getActivity(node).getRenewalDiversion().divertRequests(sentNanos, loop.getNanoTime());
     }
 
+    /** Returns true while replication messages of {@code loop} to {@code node} wait for a full send buffer. */
+    public boolean isBacklogged(Loop loop, String node) {
+        return getConnections(loop).isBacklogged(node);
+    }
+
     PeerConnections getConnections(Loop loop) {
         return peerConnections.get(loop.getIndex());
     }
