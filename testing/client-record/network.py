@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-ROUTER_ADDRESS = "10.77.0.254"
+ROUTER_ADDRESS = "10.88.0.254"
 
 
 def run_ip(commands, prefix=()):
@@ -24,7 +24,7 @@ class Network:
             setting.write("1")
 
     def add_host(self, name):
-        address = self.addresses[name] = f"10.77.0.{len(self.addresses) + 1}"
+        address = self.addresses[name] = f"10.88.0.{len(self.addresses) + 1}"
         holder = self._holders[name] = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.002)
