@@ -5,6 +5,7 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceSettings;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
@@ -86,6 +87,9 @@ public interface GroupService {
 
     /** Receives, on a backup, a note of {@link ServiceContext#confirmNote}. */
     void recordNote(byte[] note);
+
+    /** Has the effect of a note on the sessions of {@code renewal}, which this backup is about to forward. */
+    void recordRenewal(RenewSessionsRequest renewal);
 
     /** Returns this backup's contribution to {@link ServiceContext#collectNoteSummaries}. */
     byte[] summarizeNotes();

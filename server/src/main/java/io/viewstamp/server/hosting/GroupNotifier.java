@@ -11,11 +11,12 @@ import java.util.function.Predicate;
 
 /**
  * Passes an event that concerns a whole node to every group of a loop. Each group may answer with messages or a view
- * change, so with thousands of groups only those with clients get the event at once. A group that has a request or a
+ * change, so with thousands of groups only those in use get the event at once. A group that has a request or a
  * message before its turn sees the new state of its peers in its next tick.
  */
 final class GroupNotifier {
-    private static final int MAX_IMMEDIATE_GROUP_COUNT = 512;
+    static final int MAX_IMMEDIATE_GROUP_COUNT = 512;
+
     private static final int MAX_GROUPS_PER_TICK = 128;
 
     /** The view changes of this many groups delay nothing. */
@@ -63,7 +64,7 @@ final class GroupNotifier {
     private void deliverOrQueue(
             Collection<HostedGroup> groups, Consumer<HostedGroup> event, Predicate<HostedGroup> isImmediate) {
         for (HostedGroup group : groups) {
-            if (group.hasClients() || isImmediate.test(group)) {
+            if (group.isForeground() || isImmediate.test(group)) {
                 event.accept(group);
             } else {
                 eventsByGroup

@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetAsideReplica;
 import io.viewstamp.protocol.ShardStatistics;
@@ -403,6 +404,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
 
     @Override
     public boolean tryHandleRequest(ClientRequest request, Caller caller) {
+        if (request.getBodyCase() != Request.BodyCase.WATCH
+                && request.getBodyCase() != Request.BodyCase.GET_NAMESPACE_INFO) {
+            ticks.recordUse();
+        }
         wake();
         try {
             return state.getService().tryHandle(request, caller);
@@ -418,7 +423,10 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         if (replica == null || !isAdmitted) {
             return;
         }
-        wake();
+        // A note starts no timer. If it changes the view or an incarnation, the flush that follows wakes the group.
+        if (!(envelope.message() instanceof Message.RecordNotes)) {
+            wake();
+        }
         try {
             replica.onMessage(sender, envelope);
         } catch (RuntimeException | Error e) {
@@ -463,7 +471,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     boolean wasRecentlyAwake() {
-        return loop.getNanoTime() - lastTickNanos < RECENT_USE_NANOS;
+        return loop.getNanoTime() - lastTickNanos < RECENT_USE_NANOS || ticks.wasRecentlyUsed();
+    }
+
+    boolean isForeground() {
+        return ticks.isForeground();
     }
 
     void onReachabilityChanged() {
@@ -967,11 +979,13 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     public void execute(long opNumber, byte[] command) {
         context.observer().onCommandExecuted(groupId, opNumber, command);
 
+        ticks.recordUse();
         state.executeCommand(opNumber, command);
     }
 
     @Override
     public void recordNote(byte[] note) {
+        ticks.recordUse();
         state.recordNote(note);
     }
 

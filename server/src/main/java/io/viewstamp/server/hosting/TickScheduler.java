@@ -14,10 +14,12 @@ import java.util.function.LongSupplier;
  */
 final class TickScheduler {
     /**
-     * Bounds the ticks, and so the retransmissions, when a failure or a restart wakes every group. The groups without
-     * clients then take turns, and their protocol timeouts lengthen with the queue.
+     * Bounds the ticks, and so the retransmissions, when a failure or a restart wakes every group. The groups outside the
+     * foreground then take turns, and their protocol timeouts lengthen with the queue.
      */
     private static final int MAX_BACKGROUND_TICKS_PER_PASS = 256;
+
+    private static final long RECENT_USE_PASS_COUNT = TimeUnit.SECONDS.toMillis(20) / TickClock.INTERVAL_MILLIS;
 
     /** Covers the rounding of a delay to milliseconds. */
     private static final long ROUNDING_MILLIS = 1;
@@ -34,6 +36,7 @@ final class TickScheduler {
         private boolean isCancelled;
         private boolean hasDeadline;
         private long deadlineNanos;
+        private long lastUsePass = -RECENT_USE_PASS_COUNT;
 
         private Entry(LongSupplier tick, BooleanSupplier hasClients) {
             this.hasClients = hasClients;
@@ -43,8 +46,23 @@ final class TickScheduler {
         void wake() {
             if (!isAwake && !isCancelled) {
                 isAwake = true;
-                (hasClients.getAsBoolean() ? foregroundEntries : backgroundEntries).add(this);
+                (isForeground() ? foregroundEntries : backgroundEntries).add(this);
             }
+        }
+
+        /** The group has had a write, a renewal, or a request that does more than follow it. */
+        void recordUse() {
+            lastUsePass = passCount;
+        }
+
+        boolean wasRecentlyUsed() {
+            return passCount - lastUsePass < RECENT_USE_PASS_COUNT;
+        }
+
+        /** On a loop with many groups a connection is not enough, because a continuous backup has one to each. */
+        boolean isForeground() {
+            return hasClients.getAsBoolean()
+                    && (entryCount <= GroupNotifier.MAX_IMMEDIATE_GROUP_COUNT || wasRecentlyUsed());
         }
 
         boolean isAwake() {
@@ -58,6 +76,7 @@ final class TickScheduler {
         }
 
         void cancel() {
+            entryCount -= isCancelled ? 0 : 1;
             isCancelled = true;
             clearDeadline();
         }
@@ -85,7 +104,7 @@ final class TickScheduler {
         }
     }
 
-    // The groups that are awake, with and without clients.
+    // The groups that are awake.
     private final ArrayDeque<Entry> foregroundEntries = new ArrayDeque<>();
     private final ArrayDeque<Entry> backgroundEntries = new ArrayDeque<>();
 
@@ -94,6 +113,8 @@ final class TickScheduler {
                     ? first.id - second.id
                     : first.deadlineNanos - second.deadlineNanos));
     private long lastEntryId;
+    private int entryCount;
+    private long passCount;
 
     /**
      * Adds a sleeping group.
@@ -101,11 +122,13 @@ final class TickScheduler {
      * @param tick runs a tick, and returns the milliseconds until the next one is needed, or {@link Long#MAX_VALUE}
      */
     Entry addEntry(LongSupplier tick, BooleanSupplier hasClients) {
+        entryCount++;
         return new Entry(tick, hasClients);
     }
 
     /** Runs at most one tick of each group that is awake or has reached its deadline. */
     void runPass(long nowNanos) {
+        passCount++;
         while (!entriesByDeadline.isEmpty() && nowNanos - entriesByDeadline.first().deadlineNanos >= 0) {
             Entry due = entriesByDeadline.first();
             due.clearDeadline();

@@ -114,7 +114,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
                 new InFlightLimit(isNodeShared, this::areLinksBacklogged, () -> loop.defer(writes::resume));
         this.rateLimits = new RateLimits(loop::getNanoTime, this::enqueueRequest);
         this.limit = servingLoop.getRequestLimit().createGroupShare();
-        this.forwarder = new RequestForwarder(loop, channel, replica::getRoute);
+        this.forwarder = new RequestForwarder(loop, channel, replica);
         this.reports = new BackupReports(loop::getNanoTime, renewalBacklog);
         this.sharedReads = new SharedReads(replica, servingLoop, channel, this);
     }
@@ -198,7 +198,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
     public void onServingMessage(String sender, ServingMessage message) {
         replica.wake();
         switch (message.getBodyCase()) {
-            case FORWARDED_REQUEST -> onForwardedRequest(sender, message.getForwardedRequest());
+            case FORWARDED_REQUEST -> onForwardedRequest(sender, message);
             case RESPONSES_LOST -> forwarder.abandonRequests();
             case RESPONSE -> forwarder.onResponse(message.getResponse());
             case PINNED_REVISION ->
@@ -218,12 +218,13 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
         }
     }
 
-    private void onForwardedRequest(String sender, Request request) {
+    private void onForwardedRequest(String sender, ServingMessage message) {
+        Request request = message.getForwardedRequest();
         ForwardingMember member = forwardingMembers.computeIfAbsent(
                 sender, node -> new ForwardingMember(channel, replica::getRoute, node, buffers));
         if (member.tryChargeRequest(request)) {
             servingLoop.onRequest(
-                    ClientRequest.fromMessage(request),
+                    forwarder.decodeForwardedRequest(sender, message),
                     RequestLimit.getWeight(request.getSerializedSize()),
                     servingLoop.estimateArrivalNanos(),
                     member);

@@ -1,17 +1,19 @@
 package io.viewstamp.server.serving;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.BackupView;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.OpenRequest;
+import io.viewstamp.server.transport.BackupState;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Passes the writes and renewals that reach a backup to the primary. Each attempt of a write is forwarded once, so the
@@ -28,7 +30,7 @@ final class RequestForwarder {
 
     private final Loop loop;
     private final MemberChannel channel;
-    private final Supplier<Route> route;
+    private final ServingReplica replica;
 
     // Renewals are kept apart, so that they do not share the timeout of a write.
     private final Long2ObjectLinkedOpenHashMap<Attempt> renewalsById = new Long2ObjectLinkedOpenHashMap<>(0);
@@ -37,22 +39,51 @@ final class RequestForwarder {
     /** Starts at random, so that no response to an earlier run of this node matches. */
     private long lastId;
 
-    RequestForwarder(Loop loop, MemberChannel channel, Supplier<Route> route) {
+    RequestForwarder(Loop loop, MemberChannel channel, ServingReplica replica) {
         this.loop = loop;
         this.channel = channel;
-        this.route = route;
+        this.replica = replica;
         this.lastId = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     }
 
     void forward(OpenRequest request, String primary) {
-        (request.request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS ? renewalsById : requestsById)
+        Request message = request.request.toMessage();
+        (message.hasRenewSessions() ? renewalsById : requestsById)
                 .put(++lastId, new Attempt(request, primary, loop.getNanoTime()));
+        ServingMessage.Builder forwarded = ServingMessage.newBuilder()
+                .setForwardedRequest(message.toBuilder().setId(lastId));
+        if (message.hasRenewSessions()) {
+            noteRenewal(message.getRenewSessions(), forwarded);
+        }
         channel.expectMessageFrom(primary);
-        channel.sendMessage(
-                primary,
-                ServingMessage.newBuilder()
-                        .setForwardedRequest(
-                                request.request.toMessage().toBuilder().setId(lastId)));
+        channel.sendMessage(primary, forwarded);
+    }
+
+    /** Records {@code renewal} on this backup and says so, which in a group of three spares the primary a note round. */
+    private void noteRenewal(RenewSessionsRequest renewal, ServingMessage.Builder forwarded) {
+        replica.callLoadedService(service -> {
+            BackupView view = replica.getReplica().findBackupView();
+            if (view != null) {
+                service.recordRenewal(renewal);
+                forwarded.setNotingBackup(BackupState.newBuilder()
+                        .setEpoch(view.epoch())
+                        .setView(view.view())
+                        .setIncarnation(view.incarnation()));
+            }
+        });
+    }
+
+    /** Returns the request that the backup {@code sender} has forwarded to this member. */
+    ClientRequest decodeForwardedRequest(String sender, ServingMessage message) {
+        BackupState state = message.getNotingBackup();
+        return message.hasNotingBackup()
+                        && replica.isServing()
+                        && replica.getReplica()
+                                .formsQuorumWith(
+                                        sender,
+                                        new BackupView(state.getEpoch(), state.getView(), state.getIncarnation()))
+                ? new ClientRequest.NotedRenewal(message.getForwardedRequest())
+                : ClientRequest.fromMessage(message.getForwardedRequest());
     }
 
     void onResponse(Response response) {
@@ -125,7 +156,7 @@ final class RequestForwarder {
                                 ? FailureCode.OUTCOME_UNKNOWN
                                 : FailureCode.NOT_PRIMARY,
                         "node " + channel.getNodeName() + " has no response from the primary",
-                        route.get()));
+                        replica.getRoute()));
             }
         }
     }

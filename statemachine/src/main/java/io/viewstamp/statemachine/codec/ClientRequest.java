@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A decoded {@link Request}. The frequent kinds are flat objects that are read from the frame without protobuf's parser;
  * see journal/decisions/flat-requests.md. The kind depends on the message, and not on how its sender has encoded it.
  */
-public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.Put, ClientRequest.General, GetBatch {
+public sealed interface ClientRequest
+        permits ClientRequest.Get, ClientRequest.Put, ClientRequest.NotedRenewal, ClientRequest.General, GetBatch {
     long id();
 
     long groupId();
@@ -101,6 +102,23 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
             return createBuilder(this)
                     .setWrite(LogEntries.decode(write.entry()).getWrite())
                     .build();
+        }
+    }
+
+    /** A forwarded renewal that its backup has recorded. That backup and the primary form a quorum. */
+    record NotedRenewal(long id, long groupId, int timeoutMillis, Request message) implements ClientRequest {
+        public NotedRenewal(Request message) {
+            this(message.getId(), message.getGroupId(), message.getTimeoutMillis(), message);
+        }
+
+        @Override
+        public Request.BodyCase getBodyCase() {
+            return Request.BodyCase.RENEW_SESSIONS;
+        }
+
+        @Override
+        public Request toMessage() {
+            return message;
         }
     }
 

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceSettings;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.TxnOperations;
@@ -270,6 +271,11 @@ public final class NamespaceService implements GroupService {
     @Override
     public void recordNote(byte[] note) {
         renewalRecord.recordNote(note);
+    }
+
+    @Override
+    public void recordRenewal(RenewSessionsRequest renewal) {
+        renewalRecord.recordRenewal(renewal.getSessionsList());
     }
 
     @Override

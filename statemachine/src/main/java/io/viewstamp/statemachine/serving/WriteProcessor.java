@@ -84,10 +84,7 @@ final class WriteProcessor implements PrimaryInputs {
             if (request.hasReportExit()) {
                 answerExitReport(request.getId(), caller, false);
             } else {
-                answerRenewal(
-                        request,
-                        caller,
-                        dependsOnUnappliedEntry(request.getRenewSessions().getSessionsList()));
+                answerConfirmedRenewal(request, caller);
             }
         }
     }
@@ -104,6 +101,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final TicketTable tickets;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
+    private final RenewalRecord renewalRecord;
     private final Compactor compactor;
     private final ResultEvictor resultEvictor;
     private final LoggedTimerQueue timerQueue;
@@ -139,6 +137,7 @@ final class WriteProcessor implements PrimaryInputs {
         this.state = state;
         this.executor = executor;
         this.applyQueue = applyQueue;
+        this.renewalRecord = renewalRecord;
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions, state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, state, context, clock, log, renewalRecord);
@@ -207,7 +206,7 @@ final class WriteProcessor implements PrimaryInputs {
                         .setReturnTicket(Empty.getDefaultInstance())
                         .build());
             }
-            default -> renewSessions(request.toMessage(), caller);
+            default -> renewSessions(request.toMessage(), caller, request instanceof ClientRequest.NotedRenewal);
         }
         return true;
     }
@@ -228,10 +227,15 @@ final class WriteProcessor implements PrimaryInputs {
                 .build());
     }
 
-    private void renewSessions(Request request, Caller caller) {
+    private void renewSessions(Request request, Caller caller, boolean isNoted) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
         planScheduler.onRenewed(request.getRenewSessions());
-        answerAfterConfirmation(request, caller);
+        if (isNoted) {
+            renewalRecord.recordRenewal(request.getRenewSessions().getSessionsList());
+            answerConfirmedRenewal(request, caller);
+        } else {
+            answerAfterConfirmation(request, caller);
+        }
     }
 
     /**
@@ -392,6 +396,13 @@ final class WriteProcessor implements PrimaryInputs {
 
     long getRemainingMillis(Session session) {
         return sessionTimers.getRemainingMillis(session);
+    }
+
+    private void answerConfirmedRenewal(Request request, Caller caller) {
+        answerRenewal(
+                request,
+                caller,
+                dependsOnUnappliedEntry(request.getRenewSessions().getSessionsList()));
     }
 
     private void answerRenewal(Request request, Caller caller, boolean forceLogEntry) {

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.sessions;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.RenewalNote;
@@ -123,6 +124,20 @@ public final class RenewalRecord {
             Session session = sessions.findSession(note.getSessionIds(index), 0);
             if (session != null) {
                 session.notedNanos = clockNanos;
+            }
+        }
+    }
+
+    /** Records a renewal that needs no note. It is no sign of a serving primary, so the clock stays behind it. */
+    public void recordRenewal(List<SessionRef> references) {
+        if (!isClockStarted) {
+            advanceClock();
+        }
+        long notedNanos = clockNanos + context.getNanoTime() - lastReadNanos;
+        for (SessionRef reference : references) {
+            Session session = sessions.findSession(reference.getSessionId(), 0);
+            if (session != null) {
+                session.notedNanos = notedNanos;
             }
         }
     }

@@ -69,6 +69,37 @@ class RenewalRecordTest {
     }
 
     @Test
+    void confirmedRenewalsReplaceTheProbes() {
+        long sessionId = openAndRenewSession();
+        long initialCount = group.confirmationCount;
+
+        for (int count = 0; count < 20; count++) {
+            group.advanceTime(TTL_MILLIS / 5);
+            assertThat(group.tryRenew(sessionId)).isTrue();
+        }
+
+        assertThat(group.confirmationCount - initialCount).isEqualTo(20);
+    }
+
+    /** Each outage leaves a gap, and a record keeps only 32 apart. */
+    @Test
+    void manyOutagesDoNotCount() {
+        SessionTable sessions = new SessionTable();
+        RenewalRecord record = new RenewalRecord(group, sessions, _ -> true);
+        Session session = sessions.openSession(
+                OpenSessionRequest.newBuilder().setTtlMillis(TTL_MILLIS).build(), 1, 0, 0);
+        record.onSessionOpened(session);
+
+        for (int count = 0; count < 80; count++) {
+            group.nowMillis += count % 2 == 0 ? 60_000 : 10;
+            record.advanceClock();
+        }
+
+        assertThat(new QuorumAges(record, List.of(record.createSummary())).getAgeMillis(session))
+                .isEqualTo(400);
+    }
+
+    @Test
     void openingCountsAsARenewal() {
         openAndRenewSession();
         group.advanceTime(1000);

@@ -133,8 +133,8 @@ class IdleGroupTest extends ScriptedFailureTest {
                 .campaignAsync("owner", ""));
         cluster.runForMillis(MINUTE_MILLIS);
 
-        // Each of 15 renewals and 20 probes wakes three members, the primary up to three times. Without sleep: 9,000.
-        assertThat(countTicksInAMinute()).isLessThan(35 * 5 + 60 * 5);
+        // Each of 15 renewals and 20 probes wakes the primary up to three times, and no backup. Without sleep: 9,000.
+        assertThat(countTicksInAMinute()).isLessThan(35 * 3 + 60 * 3);
         assertThat(leadership.isLeader()).isTrue();
     }
 
