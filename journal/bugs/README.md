@@ -134,6 +134,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Keys, watches and sessions
 
+- [A renewal record took an ordinary gap, or its own pause, for an outage](record-mistakes-gap-for-outage.md)
 - [A backup of 2 s fails under writes on nodes that are not full](backup-fails-under-writes.md)
 - [Watches, lock waiters and ranges that make progress end as compacted](current-watches-end-as-compacted.md)
 - [The resumption of a long entry can be dropped](dropped-apply-resumption.md)
@@ -344,6 +345,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Memory, disks and overload
 
+- [Renewals waited behind a stalled write between nodes](renewals-wait-behind-stalled-write.md)
+- [A continuous backup made all view changes start at once](follower-starts-all-view-changes.md)
 - [Scans of closed connections block every list](abandoned-scans.md)
 - [Writes are admitted regardless of the apply queue](apply-queue-is-unlimited.md)
 - [A backup that the quorum needed had no memory for a deletion](backup-without-room-for-deletion.md)

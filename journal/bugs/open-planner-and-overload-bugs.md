@@ -32,7 +32,6 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | A resumed node can report an outage that does not exist | Probably `ClusterStatusQuery` answers from replies that timed out or became outdated in the pause. Not traced. | `ResumedNodeStatusTest.nodeThatResumesReportsNoOutage` |
 | A restored link gets no probation | `PeerRecord.computeDecayedComplaint` drops the kinds `UNREACHABLE` and `STALLED` at once, on purpose. The manual names no such exception. | `LinkProbationTest.balancerAvoidsARestoredLinkForTwoMinutes` |
 | Late renewals make a healthy worker back off | The client resigns undelivered grants with `ACQUIRE_FAILED`. | `LateRenewalTest.workerWhoseRenewalsAreLateDoesNotBackOff` |
-| A continuous backup may slow the failover of thousands of namespaces | The follower makes `HostedGroup.hasClients` true for every group, which exempts it from the limits of `GroupNotifier` and `TickScheduler`. | None: the effect is unconfirmed, and needs thousands of groups. |
 | After a pause, busy nodes can keep losing grants | Each lost grant costs a logged resignation and a new grant. These and their retries make further renewals late. | `LateRenewalTest.lossesEndSoonAfterAPauseOfAllNodes` |
 | A large scale-out can cost live workers their grants | `SetPlanner` starts 1,024 handoffs every 20 ms, without regard to those in flight. | `LateRenewalTest.scaleOutCostsNoGrant` |
 | Heavy packet loss causes view changes and lost grants | A probe's deadline is shorter than a TCP retransmission. | None: the simulator has no random packet loss, and real loss gives no certain result. |

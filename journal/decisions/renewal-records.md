@@ -27,7 +27,7 @@ passed on from one view to the next, so any number of views may lie between v an
 
 | Case | Why the claim holds |
 |---|---|
-| A renewal is sent to a backup | The backup forwards it, and only the primary acknowledges it. |
+| A renewal is sent to a backup | The backup forwards it, and only the primary acknowledges it. In a group of three, [these two are its quorum](renewal-connections.md#one-round-trip-for-a-forwarded-renewal). |
 | Five members | Both quorums have three members. Each confirmation and summary counts once per member. |
 | A round is lost, and a later one arrives | Read rounds are cumulative; note rounds are not. Each needs its own f confirmations. |
 | The session is unknown to the member, or its id still names an earlier session | The later execution of its opening counts as a renewal. Until then it is absent from the summary, and an absent session has age 0. So no note for an unknown session is stored. |
@@ -47,7 +47,7 @@ Safety alone would allow a mass expiry after every outage. Three rules prevent t
 - **The gap between two signs of a serving primary counts as at most a third of the shortest TTL.** A note is such a sign, and probes come every
   quarter of that TTL. A client that renews after a third of its TTL therefore has another third left after any failover. At a TTL of 2 s, the clock
   omits nothing of a failover of 167 ms, and at most 333 ms of one of 500 ms. A gap that is over 1 s longer is an outage, and counts as nothing.
-  The grace after an outage stays.
+  The grace after an outage stays. From feature level 5, only [the gaps that the whole quorum has](../bugs/record-mistakes-gap-for-outage.md) are omitted.
 - **A note says whether its primary postpones expiry.** If the last one did, old ages may belong to renewals that waited in that primary's queues. The ages
   then [exclude that postponement](../bugs/postponement-restarts-ttl.md), and restart if it lasted over 1 s.
 - **Evidence of a backlog counts only from the start of the member's view.** A deposed primary's pause is none, and neither is a late renewal in the view's first 3 s.

@@ -9,9 +9,11 @@ import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestGroup;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.format.RenewalSummary;
 import java.io.IOException;
 import java.util.List;
@@ -63,6 +65,23 @@ class RenewalRecordTest {
         group.isBackupMissingNotes = true;
         assertThat(group.tryRenew(sessionId)).isTrue();
         group.isBackupMissingNotes = false;
+        group.advanceTime(500);
+        changeView(0);
+        assertExpiresAfter(sessionId, TTL_MILLIS - 500);
+    }
+
+    @Test
+    void renewalThatItsBackupHasRecordedNeedsNoRound() {
+        long sessionId = group.openSession(TTL_MILLIS);
+        group.advanceTime(1000);
+        Request renewal = renewSession(sessionId).build();
+        TestCaller caller = new TestCaller();
+
+        group.backup.recordRenewal(renewal.getRenewSessions());
+        group.primary.tryHandle(new ClientRequest.NotedRenewal(renewal), caller);
+
+        assertThat(caller.getOnlyResponse().getRenewSessions().getTtlMillisList())
+                .containsExactly(TTL_MILLIS);
         group.advanceTime(500);
         changeView(0);
         assertExpiresAfter(sessionId, TTL_MILLIS - 500);

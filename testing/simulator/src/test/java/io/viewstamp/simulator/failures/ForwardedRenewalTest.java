@@ -1,6 +1,5 @@
 package io.viewstamp.simulator.failures;
 
-import static io.viewstamp.simulator.runtime.Scheduler.MILLISECOND;
 import static io.viewstamp.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,20 +54,6 @@ class ForwardedRenewalTest extends ScriptedFailureTest {
         cluster.network.limitConnectionRate(primary, backups.getFirst(), BYTES_PER_SECOND);
 
         assertLargeWriteCostsNoGrant(client);
-    }
-
-    @Test
-    void forwardedRenewalTakesOneRoundTripBetweenNodes() {
-        startCluster();
-        ScriptedClient worker = connectThroughFirstBackup("forwarded");
-        Leadership leadership = becomeLeader(worker);
-        backups.forEach(backup -> cluster.network.delayLink(primary, backup, 20 * MILLISECOND, 60 * SECOND));
-        cluster.runForMillis(TTL.toMillis());
-        waitForRenewal(leadership);
-
-        // The deadline counts from the send time, and omits a tenth of the TTL.
-        long remainingNanos = leadership.getDeadlineNanos() - worker.process.getNanoTime();
-        assertThat(TTL.toNanos() * 9 / 10 - remainingNanos).isBetween(20 * MILLISECOND, 38 * MILLISECOND);
     }
 
     private void waitForRenewal(Leadership leadership) {
