@@ -47,6 +47,11 @@ public interface ManagerHost {
     /** Returns one sample for each event loop that serves replicas, always in the same order. There is at least one. */
     List<LoopSample> sampleLoops();
 
+    /** Returns the CPU time of all threads of this process, or 0 if only that of the loops is known. */
+    long getProcessCpuNanos();
+
+    int getProcessorCount();
+
     /**
      * Sends a probe over a connection that the replicas use, for {@link Manager#onLinkProbeResponse}. It may be lost.
      *

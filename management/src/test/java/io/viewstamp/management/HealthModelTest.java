@@ -168,21 +168,43 @@ class HealthModelTest {
     }
 
     @Test
-    void loopWithAThirdOfItsCpuTimeGetsAVerdictButDoesNotFail() {
+    void nodeWithAThirdOfItsCpuTimeFailsWithinASecond() {
         startBusyCluster(0.8);
         cluster.getNode(1).cpuShare = 0.27;
         cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
-        cluster.runUntil(ofSeconds(3), () -> isSickOnAllNodes("n1"));
+        cluster.runUntil(ofSeconds(1), () -> !cluster.getNode(0).manager.isReachable("n1"));
+        cluster.runUntil(ofSeconds(2), () -> isSickOnAllNodes("n1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.8, 0.27", "0.8, 0.05", "0.2, 0.07"})
+    void loopWhoseCpuTimeGoesToOtherThreadsOfItsProcessDoesNotFail(double usualShare, double remainingShare) {
+        startBusyCluster(usualShare);
+        cluster.getNode(1).cpuShare = remainingShare;
+        cluster.getNode(1).backgroundCpuShare = 0.9 - remainingShare;
+        cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
+        assertNoVerdictOrMoveDuring(ofMinutes(1));
         assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
     }
 
     @Test
-    void nodeThatSharesACoreDoesNotFailWithAThirdOfItsUsualShare() {
-        startBusyCluster(0.2);
-        cluster.getNode(1).cpuShare = 0.07;
-        cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
-        cluster.runFor(ofSeconds(3));
-        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    void saturatedNodeWithShortIterationsAndLongQueuesIsNotSick() {
+        startBusyCluster(0.4);
+        cluster.getNode(1).cpuShare = 0.55;
+        cluster.getNode(1).backgroundCpuShare = 0.45;
+        cluster.runFor(ofSeconds(1));
+        cluster.linkDelays = (from, _) -> from.index == 1 ? DELAY_NANOS : 0;
+        assertNoVerdictOrMoveDuring(ofMinutes(1));
+    }
+
+    @Test
+    void starvedNodeFailsAlthoughItsPeersAreLateToo() {
+        startBusyCluster(0.5);
+        cluster.getRunningNodes()
+                .forEach(node -> node.loopDelayNanos = ofMillis(200).toNanos());
+        cluster.runFor(ofSeconds(2));
+        cluster.getNode(1).cpuShare = 0.02;
+        cluster.runUntil(ofMillis(400), () -> !cluster.getNode(0).manager.isReachable("n1"));
     }
 
     @Test

@@ -84,8 +84,9 @@ class PrimaryPlacementTest {
                 .isGreaterThan(ofSeconds(5));
 
         Impairment.LATE_LOOPS.setActive(node, true);
+        transfers.clear();
         cluster.runFor(ofSeconds(60));
-        assertThat(listLedGroups(cluster, node)).hasSize(3);
+        assertThat(transfers).extracting(Transfer::destination).doesNotContain(node.name);
         Impairment.LATE_LOOPS.setActive(node, false);
         cluster.runFor(PROBATION);
         cluster.runUntilStable(ofMinutes(2));

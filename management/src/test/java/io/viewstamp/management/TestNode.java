@@ -47,6 +47,9 @@ final class TestNode implements ManagerHost {
     /** The share of a core that the loop uses unless it is {@link #saturated}. */
     double cpuShare;
 
+    /** The share of a core that the other threads use, such as the collector and the compilers. */
+    double backgroundCpuShare;
+
     long eventsPerSecond;
     int featureLevel = CURRENT_LEVEL;
     int clusterFeatureLevel;
@@ -63,6 +66,7 @@ final class TestNode implements ManagerHost {
     private int runNumber;
     private LoopSample loopSample = new LoopSample(0, 0, 0);
     private long loopSampleNanos;
+    private long backgroundCpuNanos;
 
     TestNode(TestCluster cluster, int index) {
         this.cluster = cluster;
@@ -206,11 +210,22 @@ final class TestNode implements ManagerHost {
     public List<LoopSample> sampleLoops() {
         long elapsedNanos = cluster.nowNanos - loopSampleNanos;
         loopSampleNanos = cluster.nowNanos;
+        backgroundCpuNanos += (long) (backgroundCpuShare * (double) elapsedNanos);
         loopSample = new LoopSample(
                 loopDelayNanos,
                 loopSample.cpuNanos() + (saturated ? elapsedNanos : (long) (cpuShare * (double) elapsedNanos)),
                 loopSample.eventCount() + eventsPerSecond * elapsedNanos / 1_000_000_000);
         return List.of(loopSample);
+    }
+
+    @Override
+    public long getProcessCpuNanos() {
+        return loopSample.cpuNanos() + backgroundCpuNanos;
+    }
+
+    @Override
+    public int getProcessorCount() {
+        return 1;
     }
 
     @Override

@@ -33,6 +33,9 @@ final class Backup implements Role {
     private long pingStartMillis = NONE;
     private boolean pingTimedOut;
 
+    /** True if the primary has sent a message since the last tick at which it was sound. */
+    private boolean isPrimaryActive;
+
     /** The op-number for which a gap was last reported; the remaining Prepares in flight do not report it again. */
     private long gapOpNumber = NONE;
 
@@ -111,6 +114,7 @@ final class Backup implements Role {
         lastMessageMillis = context.clock.getMillis();
         pingStartMillis = NONE;
         pingTimedOut = false;
+        isPrimaryActive = true;
     }
 
     private void onPrepare(Prepare prepare) {
@@ -178,12 +182,16 @@ final class Backup implements Role {
         return context.clock.getMillisSince(lastMessageMillis) < Timeouts.READ_MILLIS && context.isQuorumReachable();
     }
 
+    /** A group without clients or traffic keeps a sick primary, because its view change would only delay the others. */
     private boolean isSuspecting() {
-        return pingTimedOut || !context.health.isEligible(primary) || context.host.shouldReplacePrimary(primary);
+        return pingTimedOut
+                || !context.health.isEligible(primary)
+                || ((isPrimaryActive || context.host.hasClients()) && context.host.shouldReplacePrimary(primary));
     }
 
     @Override
     public void tick() {
+        isPrimaryActive = isPrimaryActive && context.host.shouldReplacePrimary(primary);
         if (advertisedWindow.isNarrowerThan(context.host.getReceiveWindow())) {
             // A closed window has dropped entries, which the primary must send again.
             acknowledge(advertisedWindow == ReceiveWindow.CLOSED);

@@ -43,14 +43,14 @@ final class MemberHealth {
     }
 
     /**
-     * Returns the view that replaces the current one. Only the first attempt after a normal view skips impaired members,
+     * Returns the view that replaces the current one. Only the first two attempts after a normal view skip impaired members,
      * because one of them may be the only member that reaches a quorum.
      */
-    long findSuccessorView(Metadata metadata, Predicate<String> acceptable) {
+    long findSuccessorView(Metadata metadata, int failedViewCount, Predicate<String> acceptable) {
         Configuration configuration = metadata.configuration;
         String primary = configuration.getPrimary(metadata.view);
         Predicate<String> preferred = acceptable.and(member -> !member.equals(primary) && !host.isImpaired(member));
-        boolean skipsImpaired = metadata.view == metadata.lastNormalView
+        boolean skipsImpaired = (metadata.view == metadata.lastNormalView || failedViewCount == 0)
                 && configuration.members().stream().anyMatch(preferred);
         return findNextView(configuration, metadata.view, skipsImpaired ? preferred : acceptable);
     }

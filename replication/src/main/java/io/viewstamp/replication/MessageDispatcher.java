@@ -267,7 +267,7 @@ final class MessageDispatcher {
         Role role = transitions.getRole();
         if (role instanceof Backup && context.isPrimary(sender)) {
             transitions.startViewChange(context.health.findSuccessorView(
-                    metadata, member -> !member.equals(sender) && context.health.isEligible(member)));
+                    metadata, 0, member -> !member.equals(sender) && context.health.isEligible(member)));
         } else if (role.getStatus() == ReplicaStatus.NORMAL
                 || (role instanceof ViewChange && !context.isPrimary(context.self))) {
             context.send(

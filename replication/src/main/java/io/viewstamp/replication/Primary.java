@@ -294,7 +294,7 @@ final class Primary implements Role {
         checkBarrier();
         if (responsiveCount < context.getQuorumSize()) {
             context.host.onEvent(ProtocolEvent.PRIMARY_STEPPED_DOWN);
-            context.transitions.startViewChange(context.metadata.view + 1);
+            context.transitions.startViewChange(context.health.findSuccessorView(context.metadata, 0, _ -> true));
         } else if (!context.isQuorumReachable() && readRounds.isIdle()) {
             // An idle primary finds out in this way that it has lost its quorum.
             confirmView(() -> {});

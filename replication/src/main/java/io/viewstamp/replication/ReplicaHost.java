@@ -32,6 +32,11 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** Returns true if a client is attached to this replica. */
+    default boolean hasClients() {
+        return false;
+    }
+
     /** Returns true if {@code node} has just been slow to answer, so that a read round should also ask another backup. */
     default boolean isLate(String node) {
         return false;

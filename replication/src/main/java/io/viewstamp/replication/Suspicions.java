@@ -43,14 +43,23 @@ final class Suspicions {
             return;
         }
         byMember.values().removeIf(suspicion -> getAgeMillis(suspicion) > Timeouts.SUSPICION_LIFETIME_MILLIS);
-        if (byMember.size() >= context.getQuorumSize()) {
+        if (byMember.size() >= context.getQuorumSize() && hasCurrentSuspicionOfOtherMember()) {
             Metadata metadata = context.metadata;
-            long view = context.health.findSuccessorView(metadata, this::isSuitablePrimary);
+            long view = context.health.findSuccessorView(
+                    metadata, context.transitions.getFailedViewCount(), this::isSuitablePrimary);
             if (view > metadata.view + 1) {
                 context.host.onEvent(ProtocolEvent.VIEW_SKIPPED);
             }
             context.transitions.startViewChange(view);
         }
+    }
+
+    /** No message withdraws a suspicion. A member that still suspects finds the quorum when this one's suspicion arrives. */
+    private boolean hasCurrentSuspicionOfOtherMember() {
+        return context.getQuorumSize() == 1
+                || byMember.entrySet().stream()
+                        .anyMatch(entry -> !entry.getKey().equals(context.self)
+                                && getAgeMillis(entry.getValue()) <= Timeouts.CURRENT_SUSPICION_MILLIS);
     }
 
     private boolean isSuitablePrimary(String member) {

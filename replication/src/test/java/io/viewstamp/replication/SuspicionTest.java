@@ -2,7 +2,6 @@ package io.viewstamp.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Each backup in turn misses the primary for 40 ms, as when all links become slow at once. */
@@ -26,7 +25,6 @@ class SuspicionTest {
     }
 
     @Test
-    @ExpectedFailure("no message withdraws a suspicion, so it counts until its lifetime ends")
     void withdrawnSuspicionCausesNoViewChange() {
         assertThat(countViewsAfterSeparateGaps(100)).isZero();
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
+import io.viewstamp.management.Traffic;
 import io.viewstamp.management.Watch;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.wire.Envelope;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * peers for slow ones. Each heartbeat promises when the next one follows, and the receiver's deadline derives from that promise, so
  * the two sides need not agree on who is primary.
  *
- * <p>Heartbeats decide for idle groups. A primary's node whose traffic stops gets a {@link TrafficProbe}.
+ * <p>Heartbeats decide for idle groups. The replicas' traffic replaces a few late heartbeats, and a primary's node whose traffic
+ * stops gets a {@link TrafficProbe}. A suspicion that proves false lengthens the deadline of that peer's next probes.
  *
  * <p>A link that works in one direction only fails at both ends, because heartbeats say whether their receiver's are overdue.
  */
@@ -38,12 +40,6 @@ public final class FailureDetector {
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long NOTABLE_SYNC_NANOS = MILLISECONDS.toNanos(50);
     private static final int NOTABLE_LOOP_DELAY_MILLIS = 20;
-
-    /** An overloaded node pauses for longer, and a view change would only move its load and add work. */
-    private static final long BACKLOG_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
-    /** Covers the intervals between the link probes of such a node. */
-    private static final long BACKLOG_PERIOD_NANOS = SECONDS.toNanos(3);
 
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
     private static final int POLLS_PER_TICK = 8;
@@ -87,7 +83,15 @@ public final class FailureDetector {
         @Nullable
         LoopLoad load;
 
-        long backlogEndNanos = host.getNanoTime();
+        /** Traffic of the peer's replicas arrived after this time. */
+        long lastTrafficNanos = host.getNanoTime() - slowTimeoutNanos;
+
+        long lastPollNanos = lastTrafficNanos;
+
+        /** True from a timeout until the next heartbeat, which proves the suspicion false. */
+        boolean suspected;
+
+        long silenceStartNanos;
         long nextSendTick;
         long sentCapacityVersion;
 
@@ -176,18 +180,6 @@ public final class FailureDetector {
         return loadMonitor.getLoad();
     }
 
-    /** Lengthens the timeouts of {@code node} for a few seconds. A refused connection still fails it at once. */
-    public void tolerateBacklog(String node) {
-        Peer peer = peers.get(node);
-        if (peer != null) {
-            peer.backlogEndNanos = host.getNanoTime() + BACKLOG_PERIOD_NANOS;
-        }
-    }
-
-    private static long getMinTimeoutNanos(Peer peer, long nowNanos) {
-        return nowNanos - peer.backlogEndNanos < 0 ? BACKLOG_TIMEOUT_NANOS : 0;
-    }
-
     /** Returns true for a running node with a slow disk or a starved loop, which a group without a fast quorum still uses. */
     public boolean isSlowNode(String node) {
         return slowNodes.contains(node);
@@ -245,6 +237,10 @@ public final class FailureDetector {
         Peer peer = peers.computeIfAbsent(sender, Peer::new);
         if (peer.promisedNanos == tickNanos) {
             peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
+        }
+        if (peer.suspected) {
+            peer.suspected = false;
+            peer.delay.addFalseSuspicion(nowNanos - peer.silenceStartNanos, nowNanos);
         }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
         // While the poll was overdue, this node was stalled, and not necessarily the peer.
@@ -305,6 +301,7 @@ public final class FailureDetector {
             // The downtime of a process is no sample of its delays, and its next run subscribes again.
             peer.promisedNanos = 0;
             peer.requestedNanos = 0;
+            peer.suspected = false;
             setFailed(peer, true, "it refused a connection");
         }
     }
@@ -322,6 +319,9 @@ public final class FailureDetector {
             peers.values().removeIf(peer -> !peer.watched && getRequestedNanos(peer, nowNanos) == 0);
             updateSlowNodes(nowNanos);
             for (Peer peer : peers.values()) {
+                if (!isProbed(peer)) {
+                    pollTraffic(peer, nowNanos);
+                }
                 if (tickCount >= peer.nextSendTick || peer.sentCapacityVersion != host.getCapacityReportVersion()) {
                     sendHeartbeat(peer);
                 }
@@ -333,8 +333,11 @@ public final class FailureDetector {
                 continue;
             }
             if (nowNanos - peer.deadlineNanos >= 0) {
+                extendDeadlineByTraffic(peer, nowNanos);
+            }
+            if (nowNanos - peer.deadlineNanos >= 0) {
                 peer.overdue = true;
-                setFailed(peer, true, "its heartbeat timed out");
+                suspectPeer(peer, "its heartbeat timed out", nowNanos);
                 sendHeartbeat(peer);
             } else if (peer.deadlineNanos - nextDueNanos < 0) {
                 nextDueNanos = peer.deadlineNanos;
@@ -342,6 +345,38 @@ public final class FailureDetector {
         }
         long scheduledNanos = nextDueNanos;
         host.schedule(Math.max(0, scheduledNanos - host.getNanoTime()), () -> runTimer(scheduledNanos));
+    }
+
+    private Traffic pollTraffic(Peer peer, long nowNanos) {
+        Traffic traffic = host.pollTraffic(peer.name);
+        if (traffic == Traffic.RECEIVED) {
+            peer.lastTrafficNanos = peer.lastPollNanos;
+        }
+        peer.lastPollNanos = nowNanos;
+        return traffic;
+    }
+
+    /** One lost packet delays all heartbeats behind it. Only they report a stalled disk, so the extension is limited. */
+    private void extendDeadlineByTraffic(Peer peer, long nowNanos) {
+        long remainingNanos = Math.min(
+                peer.lastTrafficNanos - nowNanos + computeTimeout(peer, tickNanos, nowNanos),
+                peer.lastHeartbeatNanos - nowNanos + slowTimeoutNanos);
+        if (remainingNanos > 0 && peer.promisedNanos > 0) {
+            peer.deadlineNanos = nowNanos + remainingNanos;
+        }
+    }
+
+    private void suspectPeer(Peer peer, String cause, long nowNanos) {
+        if (!peer.failed) {
+            long silenceNanos = Math.min(nowNanos - peer.lastHeartbeatNanos, nowNanos - peer.lastTrafficNanos);
+            peer.suspected = true;
+            peer.silenceStartNanos = nowNanos - silenceNanos;
+            setFailed(peer, true, cause + " after a silence of " + toMillis(silenceNanos) + " ms");
+        }
+    }
+
+    private static boolean isProbed(Peer peer) {
+        return peer.urgency == Watch.PRIMARY && !peer.failed && peer.respondsToProbes;
     }
 
     private List<LoopLoad> listPeerLoads(long nowNanos) {
@@ -379,13 +414,13 @@ public final class FailureDetector {
         }
         long delayNanos = nextTickNanos - nowNanos;
         for (Peer peer : List.copyOf(peers.values())) {
-            if (peer.urgency != Watch.PRIMARY || peer.failed || !peer.respondsToProbes) {
+            if (!isProbed(peer)) {
                 peer.probe.cancel(nowNanos);
                 continue;
             }
             // On most links, a gap as short as one poll interval is usual.
             boolean isPolled = pollDue && (pollCount % 2 == 0 || peer.probe.hasContinuousTraffic());
-            if (isPolled && peer.probe.onPoll(host.pollTraffic(peer.name), nowNanos)) {
+            if (isPolled && peer.probe.onPoll(pollTraffic(peer, nowNanos), nowNanos)) {
                 sendHeartbeat(peer, Heartbeat.Cause.PROBE, nowNanos);
             }
             delayNanos = Math.min(delayNanos, nextPollNanos - nowNanos);
@@ -394,7 +429,7 @@ public final class FailureDetector {
                 if (remainingNanos > 0) {
                     delayNanos = Math.min(delayNanos, remainingNanos);
                 } else {
-                    setFailed(peer, true, "its traffic stopped and a probe timed out");
+                    suspectPeer(peer, "its traffic stopped and a probe timed out", nowNanos);
                 }
             }
         }
@@ -402,9 +437,9 @@ public final class FailureDetector {
     }
 
     /**
-     * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. The
-     * suspect's own delays do not count, or a primary that is starved would raise its own timeout. Neither do delays that
-     * three quarters of the peers do not see, such as those of this node's start.
+     * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. Delays
+     * that three quarters of the peers do not see, such as those of this node's start, do not count. The suspect's own delays
+     * count only once they have caused a false suspicion.
      */
     private long computeToleratedStall(Peer suspect, long nowNanos) {
         long[] reportsNanos = peers.values().stream()
@@ -415,7 +450,7 @@ public final class FailureDetector {
         long limitNanos = reportsNanos.length == 0 ? Long.MAX_VALUE : reportsNanos[3 * reportsNanos.length / 4];
 
         return Math.max(
-                getMinTimeoutNanos(suspect, nowNanos),
+                suspect.delay.getToleratedSilenceNanos(nowNanos),
                 STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos));
     }
 
@@ -456,7 +491,7 @@ public final class FailureDetector {
         }
         long peakNanos = Math.max(peer.delay.getLongTermNanos(nowNanos), ownDelay.getLongTermNanos(nowNanos));
         long baseNanos = Math.min(TICKS_PER_FAILURE_TIMEOUT * intervalNanos, intervalNanos + slowTimeoutNanos / 2);
-        return Math.max(Math.max(baseNanos, getMinTimeoutNanos(peer, nowNanos)), intervalNanos + peakNanos * 3 / 2);
+        return Math.max(baseNanos, intervalNanos + peakNanos * 3 / 2);
     }
 
     private long getRequestedNanos(Peer peer, long nowNanos) {

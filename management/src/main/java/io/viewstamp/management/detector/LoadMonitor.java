@@ -12,104 +12,114 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 
 /**
- * Finds out why this node's replica loops are late. An overloaded loop uses at least the CPU time that it used while it was
- * prompt, and its load would slow any other node too. A starved loop hardly runs, so its primaries should move. The control
- * loop takes the samples, because one iteration of a starved loop can take seconds. See journal/decisions/node-health.md.
+ * Finds out why this node's replica loops are late. An overloaded node gets at least half of the CPU time that it used while it was
+ * prompt, and its load would slow any other node too. A starved node gets less, so its primaries should move. The control loop
+ * takes the samples, because a starved loop hardly runs. See journal/decisions/node-health.md.
  */
 final class LoadMonitor {
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long LATE_NANOS = MILLISECONDS.toNanos(30);
 
-    /** A renewal needs up to seven iterations, and has 1.13 s at a TTL of 2 s. */
-    private static final long STARVED_DELAY_NANOS = MILLISECONDS.toNanos(150);
+    /** A loop is starved at this deficit, and short of CPU time at half of it. A renewal has 1.13 s at a TTL of 2 s. */
+    private static final long STARVED_DEFICIT_NANOS = MILLISECONDS.toNanos(200);
 
-    /** A pause of the whole process is one sample, whatever its length. */
-    private static final int STARVED_SAMPLE_COUNT = 3;
-
-    /** A loop that is late by less than this multiple of the median peer's delay would gain nothing from a view change. */
-    private static final int STARVED_DELAY_RATIO = 3;
+    /** One pause of the whole process adds at most this to the deficit, whatever its length. */
+    private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(75);
 
     /** Outlasts the view changes, and the samples in which a starved loop happens to run. */
     private static final long STARVED_HOLD_NANOS = SECONDS.toNanos(1);
 
-    /** On a saturated machine, the collector and other threads often take over half of a loop's time for a few samples. */
-    private static final double MAX_STARVED_CPU_SHARE = 0.1;
-
-    /** Where nodes share cores, a tenth of a core is half of the usual share, so the limit is also this fraction of that. */
-    private static final int STARVED_SHARE_DIVISOR = 6;
-
-    /** A late loop with a smaller share of a core is not late because of its load. */
+    /** A late loop with a smaller share of a core is not late because of its load, and its deficit grows more slowly. */
     private static final double MIN_BUSY_CPU_SHARE = 0.25;
+
+    private static final double SATURATED_CPU_SHARE = 0.9;
+
+    /** A node may have this many times less load than its median peer. */
+    private static final int PEER_SHARE_DIVISOR = 3;
 
     private static final long SMOOTHING_NANOS = MILLISECONDS.toNanos(400);
     private static final long PROMPT_SMOOTHING_NANOS = SECONDS.toNanos(3);
+
+    /** The usual share still follows a load that falls while the loop stays late. */
+    private static final long LATE_SMOOTHING_NANOS = SECONDS.toNanos(30);
 
     private final class LoopHistory {
         final DecayingPeak delay = new DecayingPeak(MILLISECONDS.toNanos(500));
         LoopSample lastSample;
         double cpuShare;
+        double usualCpuShare;
 
-        /** The moving average over the samples in which the loop was not late. */
-        double promptCpuShare;
+        /** Includes this loop's part of what the collector, the compilers and other threads use beyond their usual share. */
+        double creditedCpuShare;
 
-        /** Since the loop became late: its samples with too little CPU time, minus the others. */
-        int starvedSampleCount;
+        double lateFraction;
+
+        /** Grows by up to the elapsed time while the loop is late and gets under half of its usual share, and otherwise falls. */
+        long deficitNanos;
 
         LoopHistory(LoopSample firstSample) {
             lastSample = firstSample;
         }
 
-        void addSample(LoopSample sample, long elapsedNanos, long nowNanos) {
+        void addSample(LoopSample sample, double creditShare, long elapsedNanos, long nowNanos) {
             double share = (double) (sample.cpuNanos() - lastSample.cpuNanos()) / (double) elapsedNanos;
             boolean isLate = sample.delayNanos() >= LATE_NANOS;
-            int change = share < Math.min(MAX_STARVED_CPU_SHARE, getReferenceShare() / STARVED_SHARE_DIVISOR) ? 1 : -1;
-            starvedSampleCount =
-                    isLate ? Math.clamp((long) starvedSampleCount + change, 0, 2 * STARVED_SAMPLE_COUNT) : 0;
+            double referenceShare = getReferenceShare();
+            double growth = isLate
+                    ? (referenceShare - 2 * (share + creditShare)) / Math.max(MIN_BUSY_CPU_SHARE, referenceShare)
+                    : -1;
+            long changeNanos = (long) (growth * (double) Math.min(elapsedNanos, MAX_SAMPLE_NANOS));
+            deficitNanos = Math.clamp(deficitNanos + changeNanos, 0, 2 * STARVED_DEFICIT_NANOS);
             cpuShare = smoothValue(cpuShare, share, SMOOTHING_NANOS);
-            if (!isLate) {
-                promptCpuShare = smoothValue(promptCpuShare, share, PROMPT_SMOOTHING_NANOS);
-            }
+            creditedCpuShare = smoothValue(creditedCpuShare, share + creditShare, SMOOTHING_NANOS);
+            usualCpuShare = smoothValue(usualCpuShare, share, isLate ? LATE_SMOOTHING_NANOS : PROMPT_SMOOTHING_NANOS);
+            lateFraction = smoothValue(lateFraction, isLate ? 1 : 0, SMOOTHING_NANOS);
             delay.addSample(sample.delayNanos(), nowNanos);
             lastSample = sample;
         }
 
         /** The peers' share covers a node that was already starved when its load arrived. */
         double getReferenceShare() {
-            return Math.max(promptCpuShare, peerCpuShare);
+            return Math.max(usualCpuShare, peerCpuShare / PEER_SHARE_DIVISOR);
+        }
+
+        boolean isShortOfCpu() {
+            return 2 * deficitNanos >= STARVED_DEFICIT_NANOS;
         }
 
         boolean isBusy() {
-            return starvedSampleCount < STARVED_SAMPLE_COUNT
-                    && cpuShare >= Math.max(MIN_BUSY_CPU_SHARE, getReferenceShare() / 2);
+            return !isShortOfCpu() && creditedCpuShare >= Math.max(MIN_BUSY_CPU_SHARE, getReferenceShare() / 2);
         }
 
-        boolean isStarved() {
-            return starvedSampleCount >= STARVED_SAMPLE_COUNT
-                    && lastSample.delayNanos() >= STARVED_DELAY_NANOS
-                    && lastSample.delayNanos() / STARVED_DELAY_RATIO > peerDelayNanos;
+        boolean isSaturated() {
+            return cpuShare >= SATURATED_CPU_SHARE || (isBusy() && 2 * lateFraction > 1);
         }
     }
 
     private final ManagerHost host;
+    private final int processorCount;
     private final List<LoopHistory> loops = new ArrayList<>();
     private LoopLoad load = LoopLoad.getDefaultInstance();
     private long lastSampleNanos;
     private long starvedEndNanos;
+    private long lastProcessCpuNanos;
+    private double processCpuShare;
+    private double usualBackgroundShare;
     private double eventsPerSecond;
 
-    // The medians of the peers.
+    /** The median of the peers. */
     private double peerCpuShare;
-    private long peerDelayNanos = Long.MAX_VALUE;
 
     LoadMonitor(ManagerHost host) {
         this.host = host;
+        processorCount = host.getProcessorCount();
     }
 
     void start(long nowNanos) {
         host.sampleLoops().forEach(sample -> loops.add(new LoopHistory(sample)));
+        lastProcessCpuNanos = host.getProcessCpuNanos();
         lastSampleNanos = nowNanos;
         starvedEndNanos = nowNanos;
     }
@@ -118,39 +128,54 @@ final class LoadMonitor {
         return load;
     }
 
-    /** Without any peer, this node is never starved. */
-    private void setPeerLoads(List<LoopLoad> loads) {
-        peerCpuShare = loads.isEmpty() ? 0 : computeMedian(loads, LoopLoad::getCpuPercent) / 100.0;
-        peerDelayNanos =
-                loads.isEmpty() ? Long.MAX_VALUE : MILLISECONDS.toNanos(computeMedian(loads, LoopLoad::getDelayMillis));
-    }
-
     /**
-     * Returns true if the peers should learn the load at once: the node has become starved, has ceased to be, or may be at the
-     * next sample. The last case lets nodes that slow down together see that in time.
+     * Returns true if the peers should learn the load at once: the node has become starved, has ceased to be, or has become short
+     * of CPU time. The last case lets nodes that slow down together see that in time.
      */
-    boolean takeSampleIfDue(long nowNanos, Supplier<List<LoopLoad>> peerLoads) {
+    boolean takeSampleIfDue(long nowNanos, Supplier<List<LoopLoad>> peerLoadSource) {
         long elapsedNanos = nowNanos - lastSampleNanos;
         if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
             return false;
         }
         lastSampleNanos = nowNanos;
-        setPeerLoads(peerLoads.get());
-        boolean isAlmostStarved = false;
-        List<LoopSample> samples = host.sampleLoops();
-        long eventCount = 0;
-        for (int index = 0; index < loops.size(); index++) {
-            LoopHistory loop = loops.get(index);
-            eventCount += samples.get(index).eventCount() - loop.lastSample.eventCount();
-            loop.addSample(samples.get(index), elapsedNanos, nowNanos);
-            isAlmostStarved |= loop.starvedSampleCount == STARVED_SAMPLE_COUNT - 1;
-            starvedEndNanos = loop.isStarved() ? nowNanos + STARVED_HOLD_NANOS : starvedEndNanos;
+        List<LoopLoad> peerLoads = peerLoadSource.get();
+        peerCpuShare = computeMedianCpuShare(peerLoads);
+        addSamples(host.sampleLoops(), elapsedNanos, nowNanos);
+        // A view change gains nothing unless most peers have enough CPU time.
+        if (loops.stream().anyMatch(loop -> loop.deficitNanos >= STARVED_DEFICIT_NANOS)
+                && 2 * peerLoads.stream().filter(LoopLoad::getShortOfCpu).count() < peerLoads.size()) {
+            starvedEndNanos = nowNanos + STARVED_HOLD_NANOS;
         }
+        LoopLoad previous = load;
+        load = describeLoad(nowNanos);
+        return load.getStarved() != previous.getStarved() || (load.getShortOfCpu() && !previous.getShortOfCpu());
+    }
+
+    private void addSamples(List<LoopSample> samples, long elapsedNanos, long nowNanos) {
+        long eventCount = 0;
+        long loopCpuNanos = 0;
+        for (int index = 0; index < loops.size(); index++) {
+            eventCount += samples.get(index).eventCount()
+                    - loops.get(index).lastSample.eventCount();
+            loopCpuNanos +=
+                    samples.get(index).cpuNanos() - loops.get(index).lastSample.cpuNanos();
+        }
+        long processCpuNanos = host.getProcessCpuNanos();
+        double processShare = (double) (processCpuNanos - lastProcessCpuNanos) / (double) elapsedNanos;
+        lastProcessCpuNanos = processCpuNanos;
+        double backgroundShare = Math.max(0, processShare - (double) loopCpuNanos / (double) elapsedNanos);
+        double creditShare = Math.max(0, backgroundShare - usualBackgroundShare) / loops.size();
+        for (int index = 0; index < loops.size(); index++) {
+            loops.get(index).addSample(samples.get(index), creditShare, elapsedNanos, nowNanos);
+        }
+        boolean isAnyLate = samples.stream().anyMatch(sample -> sample.delayNanos() >= LATE_NANOS);
+        // Late samples are omitted, or the credit for a lasting increase would end.
+        if (!isAnyLate) {
+            usualBackgroundShare = smoothValue(usualBackgroundShare, backgroundShare, PROMPT_SMOOTHING_NANOS);
+        }
+        processCpuShare = smoothValue(processCpuShare, processShare, SMOOTHING_NANOS);
         double rate = (double) SECONDS.toNanos(eventCount) / (double) elapsedNanos;
         eventsPerSecond = smoothValue(eventsPerSecond, rate, SMOOTHING_NANOS);
-        boolean wasStarved = load.getStarved();
-        load = describeLoad(nowNanos);
-        return load.getStarved() != wasStarved || isAlmostStarved;
     }
 
     private LoopLoad describeLoad(long nowNanos) {
@@ -158,6 +183,8 @@ final class LoadMonitor {
                 .max(Comparator.comparingLong(loop -> loop.delay.getPeakNanos(nowNanos)))
                 .orElseThrow();
         boolean isStarved = nowNanos - starvedEndNanos < 0;
+        boolean isSaturated = processCpuShare >= SATURATED_CPU_SHARE * processorCount
+                || loops.stream().anyMatch(LoopHistory::isSaturated);
         double meanCpuShare =
                 loops.stream().mapToDouble(loop -> loop.cpuShare).average().orElseThrow();
         return LoopLoad.newBuilder()
@@ -166,6 +193,8 @@ final class LoadMonitor {
                 .setCpuPercent((int) (100 * meanCpuShare))
                 .setEventsPerSecond((long) eventsPerSecond)
                 .setBusy(!isStarved && slowest.isBusy())
+                .setSaturated(!isStarved && isSaturated)
+                .setShortOfCpu(loops.stream().anyMatch(LoopHistory::isShortOfCpu))
                 .setStarved(isStarved)
                 .build();
     }
@@ -174,10 +203,9 @@ final class LoadMonitor {
         return average + (sample - average) * SAMPLE_INTERVAL_NANOS / (double) timeConstantNanos;
     }
 
-    private static long computeMedian(List<LoopLoad> loads, ToIntFunction<LoopLoad> field) {
-        return loads.stream()
-                .mapToLong(peerLoad -> Integer.toUnsignedLong(field.applyAsInt(peerLoad)))
-                .sorted()
-                .toArray()[loads.size() / 2];
+    private static double computeMedianCpuShare(List<LoopLoad> loads) {
+        int[] percents =
+                loads.stream().mapToInt(LoopLoad::getCpuPercent).sorted().toArray();
+        return percents.length == 0 ? 0 : percents[percents.length / 2] / 100.0;
     }
 }

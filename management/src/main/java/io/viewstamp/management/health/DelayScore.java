@@ -3,6 +3,8 @@ package io.viewstamp.management.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.viewstamp.timing.DecayingPeak;
+
 /**
  * Accumulates the time for which one delay of a peer has far exceeded that of other nodes. Normal time subtracts at half
  * the rate, so the score grows if over a third of the samples are slow.
@@ -21,6 +23,7 @@ final class DelayScore {
     private static final int SMOOTHING_DIVISOR = 4;
 
     private final long marginNanos;
+    private final DecayingPeak smoothedPeak = new DecayingPeak(SECONDS.toNanos(4));
     private long smoothedNanos = -1;
     private long scoreNanos;
     private long lastSampleNanos;
@@ -36,9 +39,15 @@ final class DelayScore {
         return smoothedNanos;
     }
 
-    void addDelay(long delayNanos) {
+    /** Returns the recent peak of the moving average, or -1. A lossy link is prompt between its losses. */
+    long getPeakNanos(long nowNanos) {
+        return smoothedNanos < 0 ? -1 : Math.max(smoothedNanos, smoothedPeak.getPeakNanos(nowNanos));
+    }
+
+    void addDelay(long delayNanos, long nowNanos) {
         smoothedNanos =
                 smoothedNanos < 0 ? delayNanos : smoothedNanos + (delayNanos - smoothedNanos) / SMOOTHING_DIVISOR;
+        smoothedPeak.addSample(smoothedNanos, nowNanos);
     }
 
     /** A negative {@code referenceNanos} means that there is no other node to compare with. */

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +29,6 @@ final class PeerObserver {
 
     /** A longer delay that is no sickness is a backlog, of an overloaded peer or of most nodes. */
     private static final long BACKLOG_DELAY_NANOS = MILLISECONDS.toNanos(100);
-
-    /** Without a surge, one sample may be a pause, after which the longer timeouts of a backlog would let a real failure cost grants. */
-    private static final int MIN_BACKLOG_SAMPLE_COUNT = 2;
 
     /** In events per second. A smaller increase overloads no healthy node. */
     private static final long OVERLOAD_RATE_MARGIN = 2_000;
@@ -73,7 +70,7 @@ final class PeerObserver {
     }
 
     boolean isMedianPeerOverloaded() {
-        return computeMedian(listDelays(null, delays -> delays.responses)) > OVERLOAD_DELAY_NANOS;
+        return computeMedian(listDelays(null, delays -> delays.responses.getSmoothedNanos())) > OVERLOAD_DELAY_NANOS;
     }
 
     void onProbeResponse(String node, long sentNanos) {
@@ -95,7 +92,7 @@ final class PeerObserver {
         delays.reportsLoad = heartbeat.hasLoopLoad();
         long syncNanos = delays.syncSamples.extractDurationNanos(heartbeat);
         if (syncNanos >= 0) {
-            delays.syncs.addDelay(syncNanos);
+            delays.syncs.addDelay(syncNanos, nowNanos);
         }
         // The median is computed only for the few samples that could exceed it.
         boolean slow = syncNanos > PeerRecord.SYNC_MARGIN_NANOS
@@ -109,14 +106,14 @@ final class PeerObserver {
         long ownSyncNanos = ownSyncSamples.extractDurationNanos(
                 host.getSyncStallNanos(), host.getLastSyncNanos(), host.getSyncCount());
         if (ownSyncNanos >= 0) {
-            ownSyncs.addDelay(ownSyncNanos);
+            ownSyncs.addDelay(ownSyncNanos, nowNanos);
         }
         // A stall of this node delays all responses, so all of them enter the references before any is judged.
         Map<String, Long> delaysByNode = new TreeMap<>();
         for (PeerRecord record : records.values()) {
             long delayNanos = record.getDelays().probes.pollDelayNanos(nowNanos);
             if (delayNanos >= 0) {
-                record.getDelays().responses.addDelay(delayNanos);
+                record.getDelays().responses.addDelay(delayNanos, nowNanos);
                 delaysByNode.put(record.name, delayNanos);
             }
         }
@@ -136,7 +133,7 @@ final class PeerObserver {
             }
             record.advanceTime(elapsedNanos, failed, detector.isReportingStall(record.name), state, nowNanos);
             // The detector fails a starved node during each of its stalls, so only a longer outage ends the probes.
-            boolean urgent = delays.responses.hasRecentSlowSample() || delays.backlogSampleCount == 1;
+            boolean urgent = delays.responses.hasRecentSlowSample();
             if (!record.isInOutage() && delays.probes.tryStartProbe(urgent, nowNanos)) {
                 host.sendLinkProbe(record.name, delays.probes.getConnectionIndex(), nowNanos);
             }
@@ -162,19 +159,14 @@ final class PeerObserver {
     private void judgeResponseDelay(PeerRecord record, long delayNanos, long nowNanos) {
         ProcessDelays delays = record.getDelays();
         boolean slow = false;
-        boolean surging = false;
         if (delayNanos <= PeerRecord.RESPONSE_MARGIN_NANOS) {
             delays.sustainedRate += (delays.load.getEventsPerSecond() - delays.sustainedRate) / RATE_SMOOTHING_DIVISOR;
         } else {
-            surging = isLoadSurging(record);
             slow = delays.reportsLoad
-                    && !surging
-                    && exceedsOtherPeers(record, delayNanos)
+                    && !delays.load.getSaturated()
+                    && !isLoadSurging(record)
+                    && exceedsOtherPeers(record, delayNanos, nowNanos)
                     && !isExplainedByBusyLoops(record, delayNanos);
-        }
-        delays.backlogSampleCount = !slow && delayNanos > BACKLOG_DELAY_NANOS ? delays.backlogSampleCount + 1 : 0;
-        if (delays.backlogSampleCount >= (surging ? 1 : MIN_BACKLOG_SAMPLE_COUNT)) {
-            detector.tolerateBacklog(record.name);
         }
         delays.responses.addSample(slow, nowNanos);
         if (!delays.responses.hasRecentSlowSample()) {
@@ -183,8 +175,8 @@ final class PeerObserver {
     }
 
     /** While the median peer has a backlog too, the one with the most load has the longest, and so would its successor. */
-    private boolean exceedsOtherPeers(PeerRecord record, long delayNanos) {
-        long referenceNanos = computeMedian(listDelays(record, other -> other.responses));
+    private boolean exceedsOtherPeers(PeerRecord record, long delayNanos, long nowNanos) {
+        long referenceNanos = computeMedian(listDelays(record, other -> other.responses.getPeakNanos(nowNanos)));
         return referenceNanos <= BACKLOG_DELAY_NANOS
                 && record.getDelays().responses.exceedsReference(delayNanos, referenceNanos);
     }
@@ -211,13 +203,13 @@ final class PeerObserver {
 
     private long computeSyncReference(PeerRecord excluded) {
         LongStream own = LongStream.of(ownSyncs.getSmoothedNanos()).filter(delayNanos -> delayNanos >= 0);
-        return computeMedian(LongStream.concat(own, listDelays(excluded, delays -> delays.syncs)));
+        return computeMedian(LongStream.concat(own, listDelays(excluded, delays -> delays.syncs.getSmoothedNanos())));
     }
 
-    private LongStream listDelays(@Nullable PeerRecord excluded, Function<ProcessDelays, DelayScore> metric) {
+    private LongStream listDelays(@Nullable PeerRecord excluded, ToLongFunction<ProcessDelays> metric) {
         return records.values().stream()
                 .filter(record -> !record.equals(excluded) && membership.getState(record.name) != State.DEAD)
-                .mapToLong(record -> metric.apply(record.getDelays()).getSmoothedNanos())
+                .mapToLong(record -> metric.applyAsLong(record.getDelays()))
                 .filter(delayNanos -> delayNanos >= 0);
     }
 

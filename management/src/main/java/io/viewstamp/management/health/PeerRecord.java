@@ -48,9 +48,6 @@ final class PeerRecord {
         /** The moving average of the event rates at which the peer has responded promptly. */
         long sustainedRate;
 
-        /** The latest consecutive response delays that a backlog may have caused. */
-        int backlogSampleCount;
-
         ProcessDelays(long processId, long nowNanos) {
             this.processId = processId;
             startNanos = nowNanos;

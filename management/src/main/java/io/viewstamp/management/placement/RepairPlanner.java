@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -94,6 +95,7 @@ final class RepairPlanner {
     boolean mayRequireStep(String member) {
         return !cluster.isActive(member)
                 || cluster.needsReplacement(member)
+                || (member.equals(cluster.getOwnName()) && isOwnNodeSick())
                 || cluster.health().hasLastingLinkFault(member);
     }
 
@@ -107,6 +109,9 @@ final class RepairPlanner {
         }
         if (!cluster.isActive(cluster.getOwnName())) {
             step = planTransfer(group, Reason.DRAIN, filterNodes(group.getBackups(), cluster::isActive));
+        }
+        if (step == null && isOwnNodeSick()) {
+            step = planTransferFromSickNode(group);
         }
         for (String backup : group.getBackups()) {
             if (step == null
@@ -125,6 +130,21 @@ final class RepairPlanner {
             }
         }
         return step;
+    }
+
+    private boolean isOwnNodeSick() {
+        return cluster.health().getHealth().isSick(cluster.getOwnName());
+    }
+
+    /** The backups replace a sick primary only if the group is in use, and only if they are a quorum without it. */
+    private @Nullable Step planTransferFromSickNode(LedGroup group) {
+        if (cluster.directory().getRequestRate(group.getGroupId()) == 0
+                && !cluster.needsReplacement(cluster.getOwnName())) {
+            return null;
+        }
+        Set<String> impairedNodes = cluster.health().getHealth().impairedNodes();
+        return planTransfer(
+                group, Reason.REPAIR, filterNodes(group.getBackups(), node -> !impairedNodes.contains(node)));
     }
 
     /** Replaces the backup with the most lasting link faults. Of two equal ones, it replaces one that is behind. */

@@ -65,6 +65,11 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Returns one sample for each replica loop, without waiting for any. */
     <T> List<T> sampleLoops(LoopSampleFactory<T> factory);
 
+    /** Returns the CPU time of all threads of this process, or 0 if only that of the loops is known. */
+    long getProcessCpuNanos();
+
+    int getProcessorCount();
+
     /** Returns the duration of the latest completed WAL sync. */
     long getLastSyncNanos();
 

@@ -259,6 +259,16 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public long getProcessCpuNanos() {
+            return dataPlane.getProcessCpuNanos();
+        }
+
+        @Override
+        public int getProcessorCount() {
+            return dataPlane.getProcessorCount();
+        }
+
+        @Override
         public long getLastSyncNanos() {
             return dataPlane.getLastSyncNanos();
         }

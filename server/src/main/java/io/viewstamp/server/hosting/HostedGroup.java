@@ -712,7 +712,8 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         return description;
     }
 
-    boolean hasClients() {
+    @Override
+    public boolean hasClients() {
         return requests.hasCallers();
     }
 

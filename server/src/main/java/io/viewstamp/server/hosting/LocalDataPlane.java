@@ -186,6 +186,16 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public long getProcessCpuNanos() {
+        return runtime.getProcessCpuNanos();
+    }
+
+    @Override
+    public int getProcessorCount() {
+        return runtime.getProcessorCount();
+    }
+
+    @Override
     public long getLastSyncNanos() {
         return runtime.getLastSyncNanos(context.storage());
     }

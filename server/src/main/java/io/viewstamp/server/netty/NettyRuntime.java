@@ -1,5 +1,6 @@
 package io.viewstamp.server.netty;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -14,6 +15,7 @@ import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -103,6 +105,18 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
         executor.allowCoreThreadTimeOut(true);
         executors.add(executor);
         return executor;
+    }
+
+    @Override
+    public long getProcessCpuNanos() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean system
+                ? Math.max(0, system.getProcessCpuTime())
+                : 0;
+    }
+
+    @Override
+    public int getProcessorCount() {
+        return Runtime.getRuntime().availableProcessors();
     }
 
     @Override

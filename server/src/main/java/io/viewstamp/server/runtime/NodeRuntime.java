@@ -25,6 +25,15 @@ public interface NodeRuntime {
     /** Returns the executor for blocking file operations. Its tasks may run in parallel and in any order. */
     Executor getBlockingExecutor();
 
+    /** Returns the CPU time of all threads of this process, or 0 if only that of the loops is known. */
+    default long getProcessCpuNanos() {
+        return 0;
+    }
+
+    default int getProcessorCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Returns the age of the sync in progress. A simulated sync outlasts the call that performs it. */
     default long getSyncAgeNanos(Storage storage) {
         return storage.getSyncAgeNanos();

@@ -38,6 +38,7 @@ public final class SimulatedNetwork {
         private long extraLatencyNanos;
         private long nanosPerByte;
         private long writeCount;
+        private int lossPercent;
 
         /** Counts the bytes of {@code frames}, and returns the time that they take. */
         long transmitFrames(List<byte[]> frames) {
@@ -57,6 +58,15 @@ public final class SimulatedNetwork {
         long drawLatencyNanos() {
             long extraNanos = scheduler.getNowNanos() < slowUntilNanos ? extraLatencyNanos : 0;
             return random.nextLong(maxLatencyNanos / 10, maxLatencyNanos + extraNanos);
+        }
+
+        /** Returns the time that TCP needs to repeat a segment until one copy arrives, or 0 if the first one does. */
+        long drawLossDelayNanos() {
+            long delayNanos = 0;
+            while (lossPercent > 0 && Randomness.drawPercent(random, lossPercent)) {
+                delayNanos = 2 * delayNanos + TcpSender.MIN_TIMEOUT_NANOS;
+            }
+            return delayNanos;
         }
 
         /** Returns when a blocked segment is sent again: after the link is restored, plus TCP's backoff. */
@@ -95,6 +105,11 @@ public final class SimulatedNetwork {
         Link link = getLink(source, target);
         link.extraLatencyNanos = extraLatencyNanos;
         link.slowUntilNanos = scheduler.getNowNanos() + durationNanos;
+    }
+
+    /** Each loss stalls its connection for a retransmission timeout, as with a window too small for a fast retransmission. */
+    public void setPacketLoss(String source, String target, int percent) {
+        getLink(source, target).lossPercent = percent;
     }
 
     /** Limits each connection from {@code source} to {@code target}, without loss, until the returned action runs. */

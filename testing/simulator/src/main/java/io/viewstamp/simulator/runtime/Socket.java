@@ -169,6 +169,9 @@ final class Socket implements Connection {
 
     private void addSegment(long queueDelayNanos, List<byte[]> frames, boolean last) {
         long nowNanos = scheduler.getNowNanos();
+        if (nowNanos >= stallEndNanos) {
+            stall(link.drawLossDelayNanos());
+        }
         long startNanos = Math.max(transmissionEndNanos, nowNanos);
         transmissionEndNanos = startNanos + link.transmitFrames(frames);
         for (long partNanos = startNanos + PART_NANOS; partNanos < transmissionEndNanos; partNanos += PART_NANOS) {

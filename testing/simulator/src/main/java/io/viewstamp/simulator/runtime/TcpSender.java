@@ -13,7 +13,7 @@ final class TcpSender {
     private static final int PACKET_BYTES = 1448;
     private static final int INITIAL_WINDOW_PACKETS = 10;
     private static final int FAST_RETRANSMISSION_PACKETS = 3;
-    private static final long MIN_TIMEOUT_NANOS = 200 * Scheduler.MILLISECOND;
+    static final long MIN_TIMEOUT_NANOS = 200 * Scheduler.MILLISECOND;
     private static final int MAX_DOUBLING_COUNT = 4;
 
     /** Receives what has entered the queues. {@code last} marks the end of the stream. */
