@@ -43,9 +43,14 @@ public record LocalReplica(
         if (member.equals(primary)) {
             return Watch.PRIMARY;
         }
-        String successor = members.get((members.indexOf(primary) + 1) % members.size());
+        String successor = getSuccessor();
         boolean involvesSuccessor = members.size() > 3 && (member.equals(successor) || ownName.equals(successor));
         return ownName.equals(primary) || involvesSuccessor ? Watch.FAST : Watch.SLOW;
+    }
+
+    /** Returns the primary of the next view, to which clients hold their standby connections. */
+    public String getSuccessor() {
+        return members.get((members.indexOf(primary) + 1) % members.size());
     }
 
     /** The replica's status, reduced to what the manager distinguishes. */

@@ -26,7 +26,8 @@ final class OracleProtocol {
         String primary;
         long storedBytes;
         double requestRate;
-        double requestCount;
+        double backupRequestRate;
+        final Map<String, Double> requestCountsByNode = new HashMap<>();
         final Map<String, Long> learnerStartNanos = new HashMap<>();
     }
 
@@ -45,9 +46,16 @@ final class OracleProtocol {
     }
 
     void start() {
-        groups.values().forEach(group -> group.requestCount += group.requestRate * STEP_NANOS / 1e9);
+        groups.values().forEach(OracleProtocol::countRequests);
         groups.values().forEach(this::stepGroup);
         cluster.schedule(STEP_NANOS, this::start);
+    }
+
+    private static void countRequests(Group group) {
+        for (String node : group.descriptor.members()) {
+            double rate = node.equals(group.primary) ? group.requestRate : group.backupRequestRate;
+            group.requestCountsByNode.merge(node, rate * STEP_NANOS / 1e9, Double::sum);
+        }
     }
 
     GroupDescriptor createGroup(long groupId, List<String> members) {
@@ -156,7 +164,7 @@ final class OracleProtocol {
                         .toList();
                 removedGroupIds.forEach(node.collectedReports::remove);
                 List<LocalReplica> reports = node.replicas.values().stream()
-                        .map(OracleProtocol.this::addRequestCount)
+                        .map(replica -> addRequestCount(node, replica))
                         .filter(report -> !report.equals(node.collectedReports.put(report.groupId(), report)))
                         .toList();
                 node.schedule(0, () -> onChanges.accept(new Changes(removedGroupIds, reports)));
@@ -166,7 +174,7 @@ final class OracleProtocol {
     }
 
     /** A new count is no change of the replica, so only collected reports have one. */
-    private LocalReplica addRequestCount(LocalReplica replica) {
+    private LocalReplica addRequestCount(TestNode node, LocalReplica replica) {
         Group group = groups.get(replica.groupId());
         return new LocalReplica(
                 replica.groupId(),
@@ -183,7 +191,9 @@ final class OracleProtocol {
                 replica.storedBytes(),
                 replica.copyBytes(),
                 replica.loading(),
-                group == null ? 0 : (long) group.requestCount,
+                group == null
+                        ? 0
+                        : group.requestCountsByNode.getOrDefault(node.name, 0.0).longValue(),
                 replica.featureLevel(),
                 PlacementConstraints.NONE);
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.management.OracleProtocol.Group;
 import io.viewstamp.management.OracleProtocol.Transfer;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrimaryPlacementTest {
     private static final double HOTTEST_GROUP_RATE = 23_000;
@@ -176,11 +176,89 @@ class PrimaryPlacementTest {
     }
 
     @Test
-    @ExpectedFailure("on three nodes the busiest can keep up to 1.6 times the mean request rate")
+    void nodesBelowTheRateOfTheHottestGroupKeepTheirPrimaries() {
+        TestCluster cluster = TestCluster.create(5, 60, 300);
+        startZipfLoad(cluster, 0.3);
+        cluster.runFor(ofMinutes(1));
+        assertThat(cluster.protocol.transfers).hasSizeLessThan(5);
+    }
+
+    @Test
     void threeNodesReachTheTargetRatioWithEverySeed() {
         for (long seed = 1; seed <= 24; seed++) {
             noisyZipfLoadIsBalancedWithoutOscillation(seed, 3, 60);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void requestsAtBackupsCountAndIdleGroupsDelayNoBalance(long seed) {
+        TestCluster cluster = TestCluster.create(seed, 12, 1200);
+        List<Group> ranking = new ArrayList<>(cluster.protocol.groups.values());
+        Collections.shuffle(ranking, cluster.random);
+        for (int index = 0; index < 240; index++) {
+            Group group = ranking.get(index);
+            group.requestRate = 10_000 / Math.pow(index + 1, 0.7);
+            // The busiest namespaces have so many clients that these spread over the members.
+            group.backupRequestRate = index < 8 ? 0.6 * group.requestRate : 0;
+        }
+        double initialRatio = measureBusiestToMeanRatio(cluster);
+
+        cluster.runFor(ofSeconds(30));
+        cluster.runUntilStable(ofSeconds(60));
+
+        double ratio = measureBusiestToMeanRatio(cluster);
+        System.out.printf(
+                "busiest node %.2f -> %.2f times the mean; %d transfers%n",
+                initialRatio, ratio, cluster.protocol.transfers.size());
+        assertThat(ratio).isLessThan(1.2);
+    }
+
+    private static double measureBusiestToMeanRatio(TestCluster cluster) {
+        DoubleSummaryStatistics rates = cluster.getRunningNodes().stream()
+                .mapToDouble(node -> cluster.protocol.groups.values().stream()
+                        .filter(group -> group.descriptor.members().contains(node.name))
+                        .mapToDouble(
+                                group -> group.primary.equals(node.name) ? group.requestRate : group.backupRequestRate)
+                        .sum())
+                .summaryStatistics();
+        return rates.getMax() / rates.getAverage();
+    }
+
+    @Test
+    void restartedNodeGetsNoPrimaryWhileItsCompilersSaturateIt() {
+        TestCluster cluster = TestCluster.create(1, 3, 15);
+        TestNode node = restartNode(cluster, 2);
+        node.backgroundCpuShare = 0.95;
+        cluster.runFor(ofSeconds(40));
+        assertThat(listLedGroups(cluster, node)).isEmpty();
+
+        node.backgroundCpuShare = 0.2;
+        cluster.runUntil(ofSeconds(15), () -> listLedGroups(cluster, node).size() >= 4);
+    }
+
+    @Test
+    void nothingMovesWhileMostNodesAreSaturated() {
+        TestCluster cluster = TestCluster.create(2, 6, 300);
+        cluster.getRunningNodes().stream().limit(4).forEach(node -> node.saturated = true);
+        startZipfLoad(cluster, 0);
+        cluster.runFor(ofSeconds(60));
+        assertThat(cluster.protocol.transfers).isEmpty();
+
+        cluster.getRunningNodes().forEach(node -> node.saturated = false);
+        cluster.runUntil(ofSeconds(15), () -> !cluster.protocol.transfers.isEmpty());
+    }
+
+    @Test
+    void saturatedNodeGivesAwayPrimariesWithoutAnExchange() {
+        TestCluster cluster = TestCluster.create(2, 3, 30);
+        TestNode node = cluster.getNode(0);
+        cluster.protocol.groups.values().forEach(group -> group.requestRate = 100);
+        listLedGroups(cluster, node).forEach(group -> group.requestRate = 1_000);
+        node.saturated = true;
+
+        cluster.runUntil(ofSeconds(90), () -> listLedGroups(cluster, node).size() <= 5);
+        assertThat(cluster.protocol.transfers).extracting(Transfer::destination).doesNotContain(node.name);
     }
 
     @ParameterizedTest

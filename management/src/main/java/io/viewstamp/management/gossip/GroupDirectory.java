@@ -20,6 +20,9 @@ public final class GroupDirectory {
     private static final long MIN_SIZE_CHANGE_BYTES = 1 << 20;
     private static final long MIN_RATE_CHANGE = 2;
 
+    /** Fewer requests per second at a backup are look-ups and duplicates, and not worth a flood. */
+    private static final long MIN_BACKUP_RATE = 50;
+
     private final String ownName;
     private final EntryStore store;
     private final Map<Long, GroupDescriptor> descriptors = new TreeMap<>();
@@ -87,6 +90,10 @@ public final class GroupDirectory {
         return getHintEntry(groupId).getRequestRate();
     }
 
+    public long getBackupRequestRate(long groupId) {
+        return getHintEntry(groupId).getBackupRequestRate();
+    }
+
     /** Returns the hint of the descriptor's epoch, which defaults to its first member. */
     public PrimaryHint getPrimaryHint(GroupDescriptor group) {
         HintEntry hint = getHintEntry(group.groupId());
@@ -105,12 +112,10 @@ public final class GroupDirectory {
         HintEntry known = getHintEntry(group.groupId());
         long sizeChange = Math.abs(storedBytes - known.getStoredBytes());
         boolean resized = sizeChange > Math.max(MIN_SIZE_CHANGE_BYTES, known.getStoredBytes() / 4);
-        long rateChange = Math.abs(requestRate - known.getRequestRate());
-        boolean rateChanged =
-                rateChange > (requestRate == 0 ? 0 : Math.max(MIN_RATE_CHANGE, known.getRequestRate() / 8));
+        boolean rateChanged = differsNotably(known.getRequestRate(), requestRate);
         if (resized || rateChanged || !getPrimaryHint(group).equals(new PrimaryHint(group.epoch(), view, ownName))) {
             store.publishEntry(Entry.newBuilder()
-                    .setHint(HintEntry.newBuilder()
+                    .setHint(known.toBuilder()
                             .setGroupId(group.groupId())
                             .setEpoch(group.epoch())
                             .setView(view)
@@ -119,6 +124,25 @@ public final class GroupDirectory {
                             .setRequestRate(rateChanged ? requestRate : known.getRequestRate())
                             .setStoredBytes(resized ? storedBytes : known.getStoredBytes())));
         }
+    }
+
+    /** Adds a backup's rate to the hint of {@code view}. If the primary's next hint lacks it, the next call adds it again. */
+    public void publishBackupRate(GroupDescriptor group, long view, long requestRate) {
+        HintEntry known = getHintEntry(group.groupId());
+        long rate = requestRate < MIN_BACKUP_RATE ? 0 : requestRate;
+        if (known.getGroupId() == group.groupId()
+                && known.getEpoch() == group.epoch()
+                && known.getView() == view
+                && differsNotably(known.getBackupRequestRate(), rate)) {
+            store.publishEntry(Entry.newBuilder()
+                    .setHint(known.toBuilder()
+                            .setSizeVersion(known.getSizeVersion() + 1)
+                            .setBackupRequestRate(rate)));
+        }
+    }
+
+    private static boolean differsNotably(long knownRate, long rate) {
+        return Math.abs(rate - knownRate) > (rate == 0 ? 0 : Math.max(MIN_RATE_CHANGE, knownRate / 8));
     }
 
     /** Indexes a descriptor that the store has accepted, and returns it. */
@@ -145,11 +169,7 @@ public final class GroupDirectory {
         if (group == null) {
             return;
         }
-        loads.addGroup(
-                group.members(),
-                getPrimaryHint(group).node(),
-                getStoredBytes(group.groupId()),
-                getRequestRate(group.groupId()));
+        loads.addGroup(group.members(), getPrimaryHint(group).node(), getHintEntry(group.groupId()));
         groupIdsByNamespace
                 .computeIfAbsent(group.namespace(), _ -> new TreeSet<>())
                 .add(group.groupId());
@@ -162,11 +182,7 @@ public final class GroupDirectory {
         if (group == null) {
             return;
         }
-        loads.removeGroup(
-                group.members(),
-                getPrimaryHint(group).node(),
-                getStoredBytes(group.groupId()),
-                getRequestRate(group.groupId()));
+        loads.removeGroup(group.members(), getPrimaryHint(group).node(), getHintEntry(group.groupId()));
         groupIdsByNamespace.computeIfPresent(group.namespace(), (_, groupIds) -> {
             groupIds.remove(group.groupId());
             return groupIds.isEmpty() ? null : groupIds;

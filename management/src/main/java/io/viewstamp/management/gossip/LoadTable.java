@@ -1,8 +1,11 @@
 package io.viewstamp.management.gossip;
 
+import io.viewstamp.management.wire.HintEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Sums over the groups of each node, maintained incrementally. */
 public final class LoadTable {
@@ -17,6 +20,7 @@ public final class LoadTable {
         private int primaryCount;
         private long storedBytes;
         private long requestRate;
+        private final NavigableMap<Long, Integer> primaryCountsByRate = new TreeMap<>();
 
         public int getReplicaCount() {
             return replicaCount;
@@ -30,9 +34,14 @@ public final class LoadTable {
             return storedBytes;
         }
 
-        /** Returns the requests per second of the groups whose primary is on this node. */
+        /** Returns the requests per second that the primaries and the backups on this node receive. */
         public long getRequestRate() {
             return requestRate;
+        }
+
+        /** Returns the rate of the busiest primary on this node. */
+        public long getMaxPrimaryRate() {
+            return primaryCountsByRate.isEmpty() ? 0 : primaryCountsByRate.lastKey();
         }
 
         /** Returns the number of distinct nodes that share a group with this one. */
@@ -49,22 +58,26 @@ public final class LoadTable {
         return loads.getOrDefault(node, NO_LOAD);
     }
 
-    public void addGroup(List<String> members, String primary, long storedBytes, long requestRate) {
-        updateLoads(members, primary, storedBytes, requestRate, 1);
+    public void addGroup(List<String> members, String primary, HintEntry hint) {
+        updateLoads(members, primary, hint, 1);
     }
 
     /** Reverses {@link #addGroup} with the same arguments. */
-    public void removeGroup(List<String> members, String primary, long storedBytes, long requestRate) {
-        updateLoads(members, primary, storedBytes, requestRate, -1);
+    public void removeGroup(List<String> members, String primary, HintEntry hint) {
+        updateLoads(members, primary, hint, -1);
     }
 
-    private void updateLoads(List<String> members, String primary, long storedBytes, long requestRate, int sign) {
+    private void updateLoads(List<String> members, String primary, HintEntry hint, int sign) {
         for (String member : members) {
             NodeLoad load = loads.computeIfAbsent(member, _ -> new NodeLoad());
             load.replicaCount += sign;
             load.primaryCount += member.equals(primary) ? sign : 0;
-            load.storedBytes += sign * storedBytes;
-            load.requestRate += member.equals(primary) ? sign * requestRate : 0;
+            load.storedBytes += sign * hint.getStoredBytes();
+            load.requestRate += sign * (member.equals(primary) ? hint.getRequestRate() : hint.getBackupRequestRate());
+            if (member.equals(primary)
+                    && load.primaryCountsByRate.merge(hint.getRequestRate(), sign, Integer::sum) == 0) {
+                load.primaryCountsByRate.remove(hint.getRequestRate());
+            }
             for (String peer : members) {
                 if (!peer.equals(member) && load.sharedGroupCounts.merge(peer, sign, Integer::sum) == 0) {
                     load.sharedGroupCounts.remove(peer);

@@ -23,7 +23,7 @@ final class DelayScore {
     private static final int SMOOTHING_DIVISOR = 4;
 
     private final long marginNanos;
-    private final DecayingPeak smoothedPeak = new DecayingPeak(SECONDS.toNanos(4));
+    private final DecayingPeak peak = new DecayingPeak(SECONDS.toNanos(4));
     private long smoothedNanos = -1;
     private long scoreNanos;
     private long lastSampleNanos;
@@ -39,15 +39,15 @@ final class DelayScore {
         return smoothedNanos;
     }
 
-    /** Returns the recent peak of the moving average, or -1. A lossy link is prompt between its losses. */
+    /** Returns the recent peak of the delay, or -1. A lossy link is prompt between its losses. */
     long getPeakNanos(long nowNanos) {
-        return smoothedNanos < 0 ? -1 : Math.max(smoothedNanos, smoothedPeak.getPeakNanos(nowNanos));
+        return smoothedNanos < 0 ? -1 : Math.max(smoothedNanos, peak.getPeakNanos(nowNanos));
     }
 
     void addDelay(long delayNanos, long nowNanos) {
         smoothedNanos =
                 smoothedNanos < 0 ? delayNanos : smoothedNanos + (delayNanos - smoothedNanos) / SMOOTHING_DIVISOR;
-        smoothedPeak.addSample(smoothedNanos, nowNanos);
+        peak.addSample(delayNanos, nowNanos);
     }
 
     /** A negative {@code referenceNanos} means that there is no other node to compare with. */
@@ -68,6 +68,10 @@ final class DelayScore {
 
     boolean isSlow() {
         return slow;
+    }
+
+    boolean isAboutToBeSlow() {
+        return !slow && scoreNanos > MAX_SLOW_SAMPLE_NANOS;
     }
 
     boolean hasRecentSlowSample() {

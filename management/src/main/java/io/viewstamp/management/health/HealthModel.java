@@ -63,6 +63,7 @@ public final class HealthModel {
     private ClusterHealth health = ClusterHealth.HEALTHY;
     private Map<String, List<Complaint>> complaintsByObserver = Map.of();
     private Set<String> failedNodes = Set.of();
+    private Set<String> saturatedNodes = Set.of();
     private boolean isMajorityFaulty;
     private boolean overloaded;
     private long ticksSinceDerivation;
@@ -114,7 +115,12 @@ public final class HealthModel {
         return health;
     }
 
-    /** Returns true while most nodes are slow, so that an optional move would only add work. */
+    /** Returns true if {@code node} is this one or a peer, and has had no CPU time to spare in the last seconds. */
+    public boolean isSaturated(String node) {
+        return saturatedNodes.contains(node);
+    }
+
+    /** Returns true while most nodes are slow or saturated, so that an optional move would only add work. */
     public boolean isOverloaded() {
         return overloaded;
     }
@@ -134,9 +140,9 @@ public final class HealthModel {
         return isUnaffected(recent, node, peers);
     }
 
-    /** Returns true if {@code node} has been sick for the replacement timeout. */
+    /** Returns true if {@code node} has been sick for the replacement timeout. It still runs, so its replicas are not copied in an overload. */
     public boolean needsReplacement(String node) {
-        return lasting.nodes().containsKey(node);
+        return !overloaded && lasting.nodes().containsKey(node);
     }
 
     public boolean hasLastingLinkFault(String node) {
@@ -168,7 +174,7 @@ public final class HealthModel {
     }
 
     private void updateVerdicts() {
-        List<Object> previous = List.of(recent, present, lasting, overloaded);
+        List<Object> previous = List.of(recent, present, lasting, overloaded, saturatedNodes);
         Map<String, List<Complaint>> complaints = collectComplaints();
         Set<String> failures = Set.copyOf(membership.getFailedNodes());
         if (++ticksSinceDerivation >= MAX_DERIVATION_INTERVAL_TICKS
@@ -179,7 +185,10 @@ public final class HealthModel {
             failedNodes = failures;
             deriveVerdicts();
         }
-        overloaded = isMajorityFaulty || observer.isMedianPeerOverloaded();
+        saturatedNodes = observer.listSaturatedNodes(ownName);
+        overloaded = isMajorityFaulty
+                || observer.isMedianPeerOverloaded()
+                || 2 * saturatedNodes.size() > observer.getPeerCount() + 1;
         Set<String> impairedNodes = new TreeSet<>(conditions.listLoadingNodes());
         impairedNodes.addAll(recent.nodes().keySet());
         ClusterHealth next = new ClusterHealth(present.nodes(), present.links(), impairedNodes);
@@ -189,7 +198,7 @@ public final class HealthModel {
             health = next;
             host.onHealthChanged(next);
         }
-        if (healthChanged || !previous.equals(List.of(recent, present, lasting, overloaded))) {
+        if (healthChanged || !previous.equals(List.of(recent, present, lasting, overloaded, saturatedNodes))) {
             onChanged.run();
         }
     }

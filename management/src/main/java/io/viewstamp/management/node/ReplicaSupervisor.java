@@ -34,7 +34,7 @@ final class ReplicaSupervisor {
     /** The groups that the next collection reconciles even if their replica has not changed. */
     private final Set<Long> pendingGroupIds = new TreeSet<>();
 
-    /** The primaries whose request count has grown since the last collection. */
+    /** The measured replicas whose request count has grown since the last collection. */
     private final Set<Long> requestedGroupIds = new HashSet<>();
 
     /** The groups whose replica is loading or recovering, or has yet to start. */
@@ -61,7 +61,10 @@ final class ReplicaSupervisor {
         }
         if (replica != null) {
             watches.countReplica(replica, 1);
-            if (replica.serving() && replica.requestCount() > (previous == null ? 0 : previous.requestCount())) {
+            if (previous != null && previous.serving() != replica.serving()) {
+                requestRates.stopMeasuring(groupId);
+            }
+            if (isMeasured(replica) && replica.requestCount() > (previous == null ? 0 : previous.requestCount())) {
                 requestedGroupIds.add(groupId);
             }
         }
@@ -95,11 +98,25 @@ final class ReplicaSupervisor {
         changes.replicas().forEach(this::putReport);
     }
 
+    /** Spread clients choose their member at random, so the successor's rate stands for that of each backup. */
+    private boolean isMeasured(LocalReplica replica) {
+        return replica.serving()
+                || (replica.phase() == Phase.NORMAL
+                        && replica.members().size() > 1
+                        && replica.getSuccessor().equals(ownName));
+    }
+
+    private long getPublishedRate(LocalReplica replica) {
+        return replica.serving()
+                ? directory.getRequestRate(replica.groupId())
+                : directory.getBackupRequestRate(replica.groupId());
+    }
+
     private void measureRate(long groupId) {
         LocalReplica replica = replicas.get(groupId);
-        boolean hasPublishedRate = directory.getRequestRate(groupId) > 0;
+        boolean hasPublishedRate = replica != null && getPublishedRate(replica) > 0;
         if (replica == null
-                || !replica.serving()
+                || !isMeasured(replica)
                 || (!hasPublishedRate && requestRates.isIdle(groupId, replica.requestCount()))) {
             requestRates.stopMeasuring(groupId);
         } else if (hasPublishedRate || requestedGroupIds.contains(groupId) || requestRates.isMeasuring(groupId)) {
@@ -168,6 +185,8 @@ final class ReplicaSupervisor {
         } else if (replica.serving()) {
             long requestRate = requestRates.findRate(groupId).orElse(directory.getRequestRate(groupId));
             directory.publishOwnHint(group, replica.view(), replica.storedBytes(), requestRate);
+        } else if (isMeasured(replica)) {
+            requestRates.findRate(groupId).ifPresent(rate -> directory.publishBackupRate(group, replica.view(), rate));
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the requests per second of the busy groups whose primary is on this node, in consecutive windows. */
+/** Measures the requests per second of busy replicas on this node, in consecutive windows. */
 final class RequestRates {
     private static final long WINDOW_NANOS = SECONDS.toNanos(10);
 

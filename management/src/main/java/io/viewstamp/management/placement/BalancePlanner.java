@@ -34,6 +34,9 @@ final class BalancePlanner {
     /** Returns the most useful swap of a backup among {@code groups}, all of whose members are healthy. */
     @Nullable
     Step planReplicaMove(List<LedGroup> groups) {
+        if (cluster.health().isSaturated(cluster.getOwnName())) {
+            return null;
+        }
         Step bestStep = null;
         long bestGain = MIN_GAIN_WEIGHT - 1;
         boolean balanced = Distribution.measureNodes(
@@ -51,6 +54,7 @@ final class BalancePlanner {
                         group.getRequirements().withFreeBytes(2 * group.getCopyBytes()));
                 ranked.removeIf(candidate -> !cluster.permitsSwap(group, source, candidate.node()));
                 ranked.removeIf(candidate -> !cluster.health().isTrusted(candidate.node(), group.getMembers()));
+                ranked.removeIf(candidate -> cluster.health().isSaturated(candidate.node()));
                 int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
                 ranked.removeIf(candidate -> !ReliefPlanner.staysBelowCapacity(cluster, candidate.node(), group));
                 for (Candidate candidate : backoffs.selectAvailable(ranked, 1)) {

@@ -46,6 +46,11 @@ public record ClusterView(
         return isActive(node) && isReachable(node);
     }
 
+    /** Returns true if balancing may give {@code node} a further primary. */
+    boolean canTakePrimary(String node) {
+        return !health.isImpaired(node) && !health.isSaturated(node);
+    }
+
     /** Uses gossip, which may lag; the node itself decides when it issues the permit. */
     boolean hasRoom(String node, long replicaBytes) {
         return membership.getFreeBytes(node) > replicaBytes;

@@ -16,7 +16,7 @@ final class ConvergenceDetector {
     /** Relative to a node's earlier rate, or to the mean rate if that is higher. */
     private static final double MAX_RATE_NOISE = 0.25;
 
-    private record NodeState(int primaryCount, long requestRate, boolean impaired) {}
+    private record NodeState(int primaryCount, long requestRate, boolean canTakePrimary) {}
 
     private final ManagerHost host;
     private final ClusterView cluster;
@@ -57,7 +57,7 @@ final class ConvergenceDetector {
         NodeState state = getState(node);
         return reference == null
                 || state.primaryCount() != reference.primaryCount()
-                || state.impaired() != reference.impaired()
+                || state.canTakePrimary() != reference.canTakePrimary()
                 || Math.abs(state.requestRate() - reference.requestRate())
                         > MAX_RATE_NOISE * Math.max((double) reference.requestRate(), meanRate);
     }
@@ -66,6 +66,6 @@ final class ConvergenceDetector {
         return new NodeState(
                 cluster.getLoad(node).getPrimaryCount(),
                 cluster.getLoad(node).getRequestRate(),
-                cluster.health().isImpaired(node));
+                cluster.canTakePrimary(node));
     }
 }

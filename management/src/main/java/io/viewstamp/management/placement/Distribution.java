@@ -9,6 +9,9 @@ record Distribution(double min, double mean, double max) {
     /** In replicas or primaries; it admits the mean and one more or fewer. */
     private static final double MAX_TOLERATED_DEVIATION = 1.5;
 
+    /** Among hundreds, a few more cost nothing, and leave room for the transfers that balance the rates. */
+    private static final double MIN_TOLERATED_FRACTION = 0.02;
+
     static Distribution measureNodes(ClusterView cluster, ToDoubleFunction<String> metric) {
         DoubleSummaryStatistics values = cluster.membership().getEntries().stream()
                 .map(MemberEntry::getName)
@@ -19,7 +22,8 @@ record Distribution(double min, double mean, double max) {
     }
 
     boolean isNearMean(double count) {
-        return Math.abs(count - mean) < Math.min(MAX_TOLERATED_DEVIATION, mean / 4);
+        return Math.abs(count - mean)
+                < Math.max(Math.min(MAX_TOLERATED_DEVIATION, mean / 4), MIN_TOLERATED_FRACTION * mean);
     }
 
     /**

@@ -36,13 +36,6 @@ public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
         return getMembersExcept(replica.primary());
     }
 
-    /** Returns the primary of the next view, to which clients hold their standby connections. */
-    String getSuccessor() {
-        return getMembers()
-                .get((getMembers().indexOf(replica.primary()) + 1)
-                        % getMembers().size());
-    }
-
     List<String> getMembersExcept(String node) {
         return getMembers().stream().filter(member -> !member.equals(node)).toList();
     }

@@ -3,6 +3,7 @@ package io.viewstamp.management.placement;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.gossip.LoadTable;
+import io.viewstamp.management.wire.HintEntry;
 import io.viewstamp.management.wire.MemberEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,7 +61,7 @@ public final class MemberSelector {
                         .thenComparingInt(this::countPrimaries));
         if (members.size() == replicaCount && replicaCount > 0 && reservations.size() < MAX_RESERVATION_COUNT) {
             reservations.put(namespace, new Reservation(List.copyOf(members), host.getNanoTime() + RESERVATION_NANOS));
-            reservedLoads.addGroup(members, members.getFirst(), 0, 0);
+            reservedLoads.addGroup(members, members.getFirst(), HintEntry.getDefaultInstance());
         }
         return members;
     }
@@ -69,7 +70,7 @@ public final class MemberSelector {
         Reservation reservation = reservations.remove(namespace);
         if (reservation != null) {
             reservedLoads.removeGroup(
-                    reservation.members(), reservation.members().getFirst(), 0, 0);
+                    reservation.members(), reservation.members().getFirst(), HintEntry.getDefaultInstance());
         }
     }
 

@@ -292,11 +292,9 @@ public final class MoveCoordinator {
                 !cluster.intents().getTargetMembers(group.getGroupId()).isEmpty()
                         || !group.getMembers().stream()
                                 .allMatch(node -> cluster.isActive(node) && group.isHealthy(node, cluster)));
-        // No gossip announces that a member has caught up or is no longer impaired.
+        // No gossip announces that a member has caught up or is no longer impaired or saturated.
         boolean allEligible = groups.size() == idleGroups.size()
-                && groups.stream()
-                        .flatMap(group -> group.getBackups().stream())
-                        .noneMatch(cluster.health()::isImpaired);
+                && groups.stream().flatMap(group -> group.getBackups().stream()).allMatch(cluster::canTakePrimary);
         if (countMoves(Action.RECONFIGURE, true) == 0) {
             Step relief = reliefPlanner.planStep(groups);
             startMove(relief != null ? relief : balancePlanner.planReplicaMove(groups));

@@ -67,7 +67,10 @@ public final class PermitIssuer {
                 && previous.request().getMoveId() == request.getMoveId();
         boolean granted = group != null
                 && isApplicable(request, group)
-                && (renewal || (hasCapacity(request) && tryAdmitPrimary(request)))
+                && (renewal
+                        || (!addsOptionalLoadToSaturatedNode(request)
+                                && hasCapacity(request)
+                                && tryAdmitPrimary(request)))
                 && tryReserveRoom(request);
         if (group != null && granted) {
             permits.put(groupId, new Permit(sender, request, host.getNanoTime() + LEASE_NANOS));
@@ -103,6 +106,13 @@ public final class PermitIssuer {
                         available && isMember && !cluster.health().isImpaired(ownName);
                     case PERMIT_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
                 };
+    }
+
+    /** A planner knows the load only of the nodes that it shares a group with, and only from their last heartbeat. */
+    private boolean addsOptionalLoadToSaturatedNode(PermitRequest request) {
+        return !request.getRequired()
+                && request.getKind() != PermitKind.RELEASE_REPLICA
+                && cluster.health().isSaturated(cluster.getOwnName());
     }
 
     private boolean tryAdmitPrimary(PermitRequest request) {

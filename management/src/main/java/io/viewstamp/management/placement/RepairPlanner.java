@@ -168,7 +168,8 @@ final class RepairPlanner {
                         .thenComparing(node -> cluster.health().isImpaired(node))
                         .thenComparing(node -> !cluster.isPreferredPrimary(node, group.getConstraints()))
                         .thenComparing(node -> busy && cluster.conditions().isWarmingUp(node))
-                        .thenComparing(node -> busy && !node.equals(group.getSuccessor()))
+                        .thenComparing(
+                                node -> busy && !node.equals(group.replica().getSuccessor()))
                         .thenComparingInt(primaryCounts))
                 .map(node -> Step.createTransfer(group.descriptor(), reason, node, List.of()))
                 .orElse(null);

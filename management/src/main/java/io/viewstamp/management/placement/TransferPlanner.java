@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans the transfers that balance primaries: first their counts, then their request rates. While a count is outside the
  * tolerance, a transfer for the rates never raises the sum of squared counts, and afterwards it keeps all counts inside.
- * So neither goal undoes the other. See journal/decisions/primary-placement.md.
+ * So neither goal undoes the other. Only a saturated node, which accepts no exchange, disregards the counts. See journal/decisions/primary-placement.md.
  */
 final class TransferPlanner {
     /** In requests per second. Below it, a node gains nothing from a transfer. */
     private static final long MIN_SOURCE_RATE = 1000;
 
-    private static final double MIN_SOURCE_RATE_TO_MEAN = 1.15;
+    /** No placement gets the busiest node below the mean rate or that of the busiest group, and only that node limits the cluster. */
+    private static final double MIN_SOURCE_RATE_TO_BOUND = 1.15;
 
     /** The destination stays below this share of the source's rate, so that noise does not reverse a transfer. */
     private static final double MAX_DESTINATION_SHARE = 0.85;
@@ -32,11 +33,13 @@ final class TransferPlanner {
     /** A group with a larger share stays, because moving the node's other groups disturbs fewer clients. */
     private static final double MAX_GROUP_SHARE = 0.5;
 
+    /** {@code groupRate} is what the transfer takes from this node and adds to the destination. */
     private record Transfer(GroupDescriptor group, long groupRate, String destination) {}
 
     private final ClusterView cluster;
     private final Backoffs backoffs;
     private final ConvergenceDetector convergence;
+    private double maxGroupRate;
 
     TransferPlanner(ManagerHost host, ClusterView cluster, Backoffs backoffs) {
         this.cluster = cluster;
@@ -51,15 +54,17 @@ final class TransferPlanner {
                 .flatMap(group -> group.getBackups().stream()
                         .filter(node -> backoffs.isAvailable(node)
                                 && cluster.isPreferredPrimary(node, group.getConstraints())
-                                && !cluster.health().isImpaired(node)
+                                && cluster.canTakePrimary(node)
                                 && cluster.health().isTrusted(node, group.getMembers()))
-                        .map(node -> new Transfer(
-                                group.descriptor(), cluster.directory().getRequestRate(group.getGroupId()), node)))
+                        .map(node -> new Transfer(group.descriptor(), getMovedRate(group.getGroupId()), node)))
                 .toList();
         Distribution counts = Distribution.measureNodes(cluster, this::getPrimaryCount);
-        Optional<Step> step = planForCounts(transfers, counts);
         double meanRate = Distribution.measureNodes(cluster, this::getNodeRate).mean();
+        Optional<Step> step = planForCounts(transfers, counts, meanRate);
         if (step.isEmpty() && convergence.checkSearchNeeded(meanRate)) {
+            maxGroupRate = Distribution.measureNodes(
+                            cluster, node -> (double) cluster.getLoad(node).getMaxPrimaryRate())
+                    .max();
             step = planForRates(transfers, counts, meanRate);
             convergence.recordSearch(step.isPresent());
         }
@@ -78,20 +83,25 @@ final class TransferPlanner {
                         && getPrimaryCount(destination) + PermitIssuer.MIN_BULK_COUNT_GAP <= countLimit
                         && backoffs.isAvailable(destination)
                         && cluster.isPreferredPrimary(destination, group.getConstraints())
-                        && !cluster.health().isImpaired(destination)
+                        && cluster.canTakePrimary(destination)
                 ? createStep(new Transfer(group.descriptor(), 0, destination), countLimit)
                 : null;
     }
 
-    /** Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. */
-    private Optional<Step> planForCounts(List<Transfer> transfers, Distribution counts) {
+    /** Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. A transfer that would make that backup busy comes last. */
+    private Optional<Step> planForCounts(List<Transfer> transfers, Distribution counts, double meanRate) {
         if (counts.areAllNearMean()) {
             return Optional.empty();
         }
         int countLimit = getPrimaryCount(cluster.getOwnName()) - 2;
         return transfers.stream()
                 .filter(transfer -> getPrimaryCount(transfer.destination()) <= countLimit)
-                .min(Comparator.comparingInt((Transfer transfer) -> getPrimaryCount(transfer.destination()))
+                .min(Comparator.comparingLong(
+                                (Transfer transfer) -> getNodeRate(transfer.destination()) + transfer.groupRate()
+                                                > MIN_SOURCE_RATE_TO_BOUND * meanRate
+                                        ? transfer.groupRate()
+                                        : 0)
+                        .thenComparingInt(transfer -> getPrimaryCount(transfer.destination()))
                         .thenComparingLong(Transfer::groupRate))
                 .map(transfer -> createStep(transfer, countLimit));
     }
@@ -101,7 +111,8 @@ final class TransferPlanner {
         long ownRate = getNodeRate(ownName);
         List<Transfer> allowed = transfers.stream()
                 .filter(transfer -> cluster.conditions().hasReport(transfer.destination())
-                        && keepsCountsBalanced(ownName, transfer.destination(), counts))
+                        && (cluster.health().isSaturated(ownName)
+                                || keepsCountsBalanced(ownName, transfer.destination(), counts)))
                 .toList();
         return allowed.stream()
                 .filter(transfer -> improvesRates(transfer.groupRate(), ownName, transfer.destination(), meanRate))
@@ -116,22 +127,21 @@ final class TransferPlanner {
 
     /**
      * Returns true if only the counts keep the destination from giving this node a busy group. The group of {@code
-     * transfer} corrects the counts, and its rate is too low for the destination to return it instead.
+     * transfer} corrects the counts, and the exchange of the two gains as much as a transfer must.
      */
     private boolean startsExchange(Transfer transfer, Distribution counts, double meanRate) {
         String ownName = cluster.getOwnName();
         String peer = transfer.destination();
-        long peerRate = getNodeRate(peer);
         return isBusy(peer, meanRate)
-                && transfer.groupRate() < peerRate * MIN_GROUP_SHARE / 2
                 && !keepsCountsBalanced(peer, ownName, counts)
                 && cluster.directory().getOwnGroupIds().stream()
                         .map(cluster.directory()::findDescriptor)
                         .filter(Objects::nonNull)
                         .filter(group ->
                                 cluster.directory().getPrimaryHint(group).node().equals(peer))
-                        .mapToLong(group -> cluster.directory().getRequestRate(group.groupId()))
-                        .anyMatch(groupRate -> improvesRates(groupRate, peer, ownName, meanRate));
+                        .mapToLong(group -> getMovedRate(group.groupId()))
+                        .anyMatch(groupRate -> groupRate <= getNodeRate(peer) * MAX_GROUP_SHARE
+                                && improvesRates(groupRate - transfer.groupRate(), peer, ownName, meanRate));
     }
 
     private boolean keepsCountsBalanced(String source, String destination, Distribution counts) {
@@ -151,7 +161,16 @@ final class TransferPlanner {
     }
 
     private boolean isBusy(String node, double meanRate) {
-        return getNodeRate(node) >= Math.max(MIN_SOURCE_RATE, meanRate * MIN_SOURCE_RATE_TO_MEAN);
+        double lowerBound = cluster.health().isSaturated(node) ? meanRate : Math.max(meanRate, maxGroupRate);
+        return getNodeRate(node) >= Math.max(MIN_SOURCE_RATE, lowerBound * MIN_SOURCE_RATE_TO_BOUND);
+    }
+
+    /** The former primary stays a backup, and keeps a backup's clients. */
+    private long getMovedRate(long groupId) {
+        return Math.max(
+                0,
+                cluster.directory().getRequestRate(groupId)
+                        - cluster.directory().getBackupRequestRate(groupId));
     }
 
     private static Step createStep(Transfer transfer, int countLimit) {
