@@ -178,6 +178,8 @@ class PrimaryPlacementTest {
     @Test
     void nodesBelowTheRateOfTheHottestGroupKeepTheirPrimaries() {
         TestCluster cluster = TestCluster.create(5, 60, 300);
+        cluster.runUntilStable(ofSeconds(30));
+        cluster.protocol.transfers.clear();
         startZipfLoad(cluster, 0.3);
         cluster.runFor(ofMinutes(1));
         assertThat(cluster.protocol.transfers).hasSizeLessThan(5);

@@ -55,7 +55,7 @@ public final class FailureDetector {
     private final class Peer {
         final String name;
         final DelayPeaks delay = new DelayPeaks();
-        final TrafficProbe probe = new TrafficProbe(minStallNanos, host.getNanoTime());
+        final TrafficProbe probe = new TrafficProbe();
         final SyncHistory syncs = new SyncHistory();
         boolean loopStalled;
         boolean respondsToProbes;
@@ -243,8 +243,7 @@ public final class FailureDetector {
             peer.delay.addFalseSuspicion(nowNanos - peer.silenceStartNanos, nowNanos);
         }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
-        // While the poll was overdue, this node was stalled, and not necessarily the peer.
-        peer.probe.cancel(nowNanos - Math.max(0, nowNanos - nextPollNanos));
+        peer.probe.cancel();
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
             peer.delay.addSample(peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
         }
@@ -309,6 +308,7 @@ public final class FailureDetector {
     private void runTimer(long dueNanos) {
         long nowNanos = host.getNanoTime();
         compensateOwnDelay(nowNanos - dueNanos, nowNanos);
+        loadMonitor.addPause(nowNanos - dueNanos);
         if (loadMonitor.takeSampleIfDue(nowNanos, () -> listPeerLoads(nowNanos))) {
             peers.values().forEach(this::sendHeartbeat);
         }
@@ -412,10 +412,10 @@ public final class FailureDetector {
             pollCount++;
             nextPollNanos = nowNanos + tickNanos / POLLS_PER_TICK;
         }
-        long delayNanos = nextTickNanos - nowNanos;
+        long delayNanos = Math.min(nextTickNanos - nowNanos, nextPollNanos - nowNanos);
         for (Peer peer : List.copyOf(peers.values())) {
             if (!isProbed(peer)) {
-                peer.probe.cancel(nowNanos);
+                peer.probe.cancel();
                 continue;
             }
             // On most links, a gap as short as one poll interval is usual.
@@ -423,7 +423,6 @@ public final class FailureDetector {
             if (isPolled && peer.probe.onPoll(pollTraffic(peer, nowNanos), nowNanos)) {
                 sendHeartbeat(peer, Heartbeat.Cause.PROBE, nowNanos);
             }
-            delayNanos = Math.min(delayNanos, nextPollNanos - nowNanos);
             if (peer.probe.isPending()) {
                 long remainingNanos = peer.probe.getDeadlineNanos(computeToleratedStall(peer, nowNanos)) - nowNanos;
                 if (remainingNanos > 0) {
@@ -450,7 +449,7 @@ public final class FailureDetector {
         long limitNanos = reportsNanos.length == 0 ? Long.MAX_VALUE : reportsNanos[3 * reportsNanos.length / 4];
 
         return Math.max(
-                suspect.delay.getToleratedSilenceNanos(nowNanos),
+                Math.max(minStallNanos, suspect.delay.getToleratedSilenceNanos(nowNanos)),
                 STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos));
     }
 

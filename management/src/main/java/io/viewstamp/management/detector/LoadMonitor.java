@@ -66,10 +66,7 @@ final class LoadMonitor {
         void addSample(LoopSample sample, double creditShare, long elapsedNanos, long nowNanos) {
             double share = (double) (sample.cpuNanos() - lastSample.cpuNanos()) / (double) elapsedNanos;
             boolean isLate = sample.delayNanos() >= LATE_NANOS;
-            double referenceShare = getReferenceShare();
-            double growth = isLate
-                    ? (referenceShare - 2 * (share + creditShare)) / Math.max(MIN_BUSY_CPU_SHARE, referenceShare)
-                    : -1;
+            double growth = isLate ? computeDeficitGrowth(share, creditShare, elapsedNanos) : -1;
             long changeNanos = (long) (growth * (double) Math.min(elapsedNanos, MAX_SAMPLE_NANOS));
             deficitNanos = Math.clamp(deficitNanos + changeNanos, 0, 2 * STARVED_DEFICIT_NANOS);
             cpuShare = smoothValue(cpuShare, share, SMOOTHING_NANOS);
@@ -78,6 +75,15 @@ final class LoadMonitor {
             lateFraction = smoothValue(lateFraction, isLate ? 1 : 0, SMOOTHING_NANOS);
             delay.addSample(sample.delayNanos(), nowNanos);
             lastSample = sample;
+        }
+
+        /** The result is 1 without any CPU time, and 0 with half. The pauses show a shortage also without a load to compare with. */
+        double computeDeficitGrowth(double share, double creditShare, long elapsedNanos) {
+            double referenceShare = getReferenceShare();
+            double runningFraction = 1 - (double) pauseNanos / (double) elapsedNanos;
+            return Math.max(
+                    (referenceShare - 2 * (share + creditShare)) / Math.max(MIN_BUSY_CPU_SHARE, referenceShare),
+                    1 - 2 * (runningFraction + creditShare));
         }
 
         /** The peers' share covers a node that was already starved when its load arrived. */
@@ -104,6 +110,10 @@ final class LoadMonitor {
     private LoopLoad load = LoopLoad.getDefaultInstance();
     private long lastSampleNanos;
     private long starvedEndNanos;
+
+    /** The time since the last sample for which the control loop was overdue. */
+    private long pauseNanos;
+
     private long lastProcessCpuNanos;
     private double processCpuShare;
     private double usualBackgroundShare;
@@ -128,6 +138,10 @@ final class LoadMonitor {
         return load;
     }
 
+    void addPause(long durationNanos) {
+        pauseNanos += durationNanos;
+    }
+
     /**
      * Returns true if the peers should learn the load at once: the node has become starved, has ceased to be, or has become short
      * of CPU time. The last case lets nodes that slow down together see that in time.
@@ -141,6 +155,7 @@ final class LoadMonitor {
         List<LoopLoad> peerLoads = peerLoadSource.get();
         peerCpuShare = computeMedianCpuShare(peerLoads);
         addSamples(host.sampleLoops(), elapsedNanos, nowNanos);
+        pauseNanos = 0;
         // A view change gains nothing unless most peers have enough CPU time.
         if (loops.stream().anyMatch(loop -> loop.deficitNanos >= STARVED_DEFICIT_NANOS)
                 && 2 * peerLoads.stream().filter(LoopLoad::getShortOfCpu).count() < peerLoads.size()) {

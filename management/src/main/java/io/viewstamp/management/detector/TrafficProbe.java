@@ -5,9 +5,6 @@ import io.viewstamp.timing.BaseRoundTrip;
 
 /**
  * Checks one peer when its replicas stop sending, which finds a silent failure long before its heartbeats time out.
- *
- * <p>Successive stalls add up, minus the time between them. A peer that is stalled most of the time therefore reaches
- * the deadline, even if each single stall would be tolerated.
  */
 final class TrafficProbe {
     private static final int ROUND_TRIP_GROWTH_MILLIS_PER_SECOND = 1;
@@ -17,7 +14,6 @@ final class TrafficProbe {
 
     private static final int MIN_CONTINUOUS_POLL_COUNT = 20;
 
-    private final long minStallNanos;
     private final BaseRoundTrip roundTrip = new BaseRoundTrip(ROUND_TRIP_GROWTH_MILLIS_PER_SECOND);
     private long busyPollCount;
     private boolean pending;
@@ -25,23 +21,13 @@ final class TrafficProbe {
     private long startNanos;
     private long ownDelayNanos;
 
-    /** The time at which the peer's earlier stalls no longer count. */
-    private long stallExpiryNanos;
-
-    /** A stall that is shorter than {@code minStallNanos} is not added to the next one. */
-    TrafficProbe(long minStallNanos, long nowNanos) {
-        this.minStallNanos = minStallNanos;
-        stallExpiryNanos = nowNanos;
-    }
-
     /** Returns true if a probe is to be sent now. */
     boolean onPoll(Traffic traffic, long nowNanos) {
-        boolean silent = traffic == Traffic.AWAITED
-                || (traffic == Traffic.NONE
-                        && (busyPollCount >= MIN_BUSY_POLL_COUNT || getEarlierStallNanos(nowNanos) > 0));
+        boolean silent =
+                traffic == Traffic.AWAITED || (traffic == Traffic.NONE && busyPollCount >= MIN_BUSY_POLL_COUNT);
         if (traffic == Traffic.RECEIVED) {
             busyPollCount++;
-            cancel(nowNanos);
+            cancel();
         } else {
             // After one short gap, a link that had continuous traffic still counts as busy.
             busyPollCount = hasContinuousTraffic() ? MIN_BUSY_POLL_COUNT : 0;
@@ -56,11 +42,7 @@ final class TrafficProbe {
         return true;
     }
 
-    void cancel(long nowNanos) {
-        long stallNanos = nowNanos - getExpectedResponseNanos();
-        if (pending && stallNanos >= minStallNanos) {
-            stallExpiryNanos = nowNanos + getEarlierStallNanos(startNanos) + stallNanos;
-        }
+    void cancel() {
         pending = false;
     }
 
@@ -89,15 +71,6 @@ final class TrafficProbe {
     }
 
     long getDeadlineNanos(long toleratedStallNanos) {
-        return getExpectedResponseNanos()
-                + Math.max(minStallNanos, toleratedStallNanos - getEarlierStallNanos(startNanos));
-    }
-
-    private long getExpectedResponseNanos() {
-        return startNanos + ownDelayNanos + 2 * roundTrip.getNanos();
-    }
-
-    private long getEarlierStallNanos(long nowNanos) {
-        return Math.max(0, stallExpiryNanos - nowNanos);
+        return startNanos + ownDelayNanos + 2 * roundTrip.getNanos() + toleratedStallNanos;
     }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class TrafficProbeTest {
     private static long countProbes(Traffic... polls) {
-        TrafficProbe probe = new TrafficProbe(50, 0);
+        TrafficProbe probe = new TrafficProbe();
         probe.recordResponse(0, 0);
         return Stream.of(polls).filter(traffic -> probe.onPoll(traffic, 0)).count();
     }

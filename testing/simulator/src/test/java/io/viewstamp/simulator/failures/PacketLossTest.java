@@ -34,7 +34,7 @@ class PacketLossTest extends ScriptedFailureTest {
     }
 
     @Test
-    void pausedPrimaryIsReplacedWithinTwoSecondsOfLosses() {
+    void pausedPrimaryIsReplacedWithinTwoSecondsAfterLosses() {
         startCluster();
         setPacketLoss(LOSS_PERCENT);
         writeForSeconds(20);
@@ -44,7 +44,7 @@ class PacketLossTest extends ScriptedFailureTest {
         int initialCount = countStartedViews();
 
         cluster.getNode(pausedNode).pause(10_000);
-        writeForSeconds(1);
+        writeForSeconds(2);
 
         assertThat(countStartedViews()).isGreaterThan(initialCount);
     }
