@@ -25,8 +25,8 @@ final class LoadMonitor {
     /** A loop is starved at this deficit, and short of CPU time at half of it. A renewal has 1.13 s at a TTL of 2 s. */
     private static final long STARVED_DEFICIT_NANOS = MILLISECONDS.toNanos(200);
 
-    /** One pause of the whole process adds at most this to the deficit, whatever its length. */
-    private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(75);
+    /** One pause of the whole process causes at most this deficit, whatever its length. */
+    private static final long MAX_FIRST_SAMPLE_NANOS = MILLISECONDS.toNanos(75);
 
     /** Outlasts the view changes, and the samples in which a starved loop happens to run. */
     private static final long STARVED_HOLD_NANOS = SECONDS.toNanos(1);
@@ -67,7 +67,7 @@ final class LoadMonitor {
             double share = (double) (sample.cpuNanos() - lastSample.cpuNanos()) / (double) elapsedNanos;
             boolean isLate = sample.delayNanos() >= LATE_NANOS;
             double growth = isLate ? computeDeficitGrowth(share, creditShare, elapsedNanos) : -1;
-            long changeNanos = (long) (growth * (double) Math.min(elapsedNanos, MAX_SAMPLE_NANOS));
+            long changeNanos = (long) (growth * (double) Math.min(elapsedNanos, MAX_FIRST_SAMPLE_NANOS + deficitNanos));
             deficitNanos = Math.clamp(deficitNanos + changeNanos, 0, 2 * STARVED_DEFICIT_NANOS);
             cpuShare = smoothValue(cpuShare, share, SMOOTHING_NANOS);
             creditedCpuShare = smoothValue(creditedCpuShare, share + creditShare, SMOOTHING_NANOS);

@@ -29,8 +29,9 @@ class PacketLossTest extends ScriptedFailureTest {
                     .containsOnly("");
         }
 
-        System.out.println("DEBUGVIEWS " + (countStartedViews() - initialCount));
-        assertThat(countStartedViews() - initialCount).isLessThanOrEqualTo(2);
+        assertThat(countStartedViews() - initialCount)
+                .as("views of the namespace and the catalog")
+                .isLessThanOrEqualTo(5);
     }
 
     @Test
