@@ -23,7 +23,7 @@ final class LoadMonitor {
     private static final long LATE_NANOS = MILLISECONDS.toNanos(30);
 
     /** A loop is starved at this deficit, and short of CPU time at half of it. A renewal has 1.13 s at a TTL of 2 s. */
-    private static final long STARVED_DEFICIT_NANOS = MILLISECONDS.toNanos(200);
+    private static final long STARVED_DEFICIT_NANOS = MILLISECONDS.toNanos(160);
 
     /** One pause of the whole process causes at most this deficit, whatever its length. */
     private static final long MAX_FIRST_SAMPLE_NANOS = MILLISECONDS.toNanos(75);
@@ -65,7 +65,7 @@ final class LoadMonitor {
 
         void addSample(LoopSample sample, double creditShare, long elapsedNanos, long nowNanos) {
             double share = (double) (sample.cpuNanos() - lastSample.cpuNanos()) / (double) elapsedNanos;
-            boolean isLate = sample.delayNanos() >= LATE_NANOS;
+            boolean isLate = Math.max(sample.delayNanos(), pauseNanos) >= LATE_NANOS;
             double growth = isLate ? computeDeficitGrowth(share, creditShare, elapsedNanos) : -1;
             long changeNanos = (long) (growth * (double) Math.min(elapsedNanos, MAX_FIRST_SAMPLE_NANOS + deficitNanos));
             deficitNanos = Math.clamp(deficitNanos + changeNanos, 0, 2 * STARVED_DEFICIT_NANOS);
