@@ -26,7 +26,7 @@ final class LoadMonitor {
     private static final long STARVED_DEFICIT_NANOS = MILLISECONDS.toNanos(160);
 
     /** One pause of the whole process causes at most this deficit, whatever its length. */
-    private static final long MAX_FIRST_SAMPLE_NANOS = MILLISECONDS.toNanos(75);
+    private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(75);
 
     /** Outlasts the view changes, and the samples in which a starved loop happens to run. */
     private static final long STARVED_HOLD_NANOS = SECONDS.toNanos(1);
@@ -66,8 +66,7 @@ final class LoadMonitor {
         void addSample(LoopSample sample, double creditShare, long elapsedNanos, long nowNanos) {
             double share = (double) (sample.cpuNanos() - lastSample.cpuNanos()) / (double) elapsedNanos;
             boolean isLate = Math.max(sample.delayNanos(), pauseNanos) >= LATE_NANOS;
-            double growth = isLate ? computeDeficitGrowth(share, creditShare, elapsedNanos) : -1;
-            long changeNanos = (long) (growth * (double) Math.min(elapsedNanos, MAX_FIRST_SAMPLE_NANOS + deficitNanos));
+            long changeNanos = isLate ? computeDeficitChangeNanos(share, creditShare, elapsedNanos) : -elapsedNanos;
             deficitNanos = Math.clamp(deficitNanos + changeNanos, 0, 2 * STARVED_DEFICIT_NANOS);
             cpuShare = smoothValue(cpuShare, share, SMOOTHING_NANOS);
             creditedCpuShare = smoothValue(creditedCpuShare, share + creditShare, SMOOTHING_NANOS);
@@ -77,13 +76,15 @@ final class LoadMonitor {
             lastSample = sample;
         }
 
-        /** The result is 1 without any CPU time, and 0 with half. The pauses show a shortage also without a load to compare with. */
-        double computeDeficitGrowth(double share, double creditShare, long elapsedNanos) {
+        /** The pauses show a shortage also on a node without a load to compare with. It builds no backlog, so it may pause twice. */
+        long computeDeficitChangeNanos(double share, double creditShare, long elapsedNanos) {
             double referenceShare = getReferenceShare();
-            double runningFraction = 1 - (double) pauseNanos / (double) elapsedNanos;
-            return Math.max(
-                    (referenceShare - 2 * (share + creditShare)) / Math.max(MIN_BUSY_CPU_SHARE, referenceShare),
-                    1 - 2 * (runningFraction + creditShare));
+            double shareShortage =
+                    (referenceShare - 2 * (share + creditShare)) / Math.max(MIN_BUSY_CPU_SHARE, referenceShare);
+            double pauseShortage = 2 * ((double) pauseNanos / (double) elapsedNanos - creditShare) - 1;
+            return (long) Math.max(
+                    shareShortage * (double) Math.min(elapsedNanos, MAX_PAUSE_NANOS + deficitNanos),
+                    pauseShortage * (double) Math.min(elapsedNanos, MAX_PAUSE_NANOS));
         }
 
         /** The peers' share covers a node that was already starved when its load arrived. */

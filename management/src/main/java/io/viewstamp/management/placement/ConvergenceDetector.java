@@ -16,6 +16,9 @@ final class ConvergenceDetector {
     /** Relative to a node's earlier rate, or to the mean rate if that is higher. */
     private static final double MAX_RATE_NOISE = 0.25;
 
+    /** When the load of the whole cluster changes, the primaries publish their new rates over this time. */
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private record NodeState(int primaryCount, long requestRate, boolean canTakePrimary) {}
 
     private final ManagerHost host;
@@ -23,18 +26,30 @@ final class ConvergenceDetector {
     private Map<String, NodeState> referenceStates = Map.of();
     private long referenceNanos;
     private boolean converged;
+    private double settledMeanRate;
+    private long settlingEndNanos;
 
     ConvergenceDetector(ManagerHost host, ClusterView cluster) {
         this.host = host;
         this.cluster = cluster;
+        settlingEndNanos = host.getNanoTime();
     }
 
-    /** Returns true unless balancing has converged and no node has changed since. */
+    /** Returns true while some of the known rates may precede a change of the load, and others follow it. */
+    boolean isSettling() {
+        return host.getNanoTime() - settlingEndNanos < 0;
+    }
+
+    /** Returns true unless balancing has converged and no node has changed since, or the rates are settling. */
     boolean checkSearchNeeded(double meanRate) {
         if (cluster.membership().getEntries().stream().anyMatch(entry -> hasChanged(entry.getName(), meanRate))) {
             resetReference();
         }
-        return !converged;
+        if (Math.abs(meanRate - settledMeanRate) > MAX_RATE_NOISE * settledMeanRate) {
+            settledMeanRate = meanRate;
+            settlingEndNanos = host.getNanoTime() + SETTLING_NANOS;
+        }
+        return !converged && !isSettling();
     }
 
     void recordSearch(boolean transferFound) {

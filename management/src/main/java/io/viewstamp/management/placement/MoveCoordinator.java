@@ -310,7 +310,7 @@ public final class MoveCoordinator {
         if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {
             startMove(transferPlanner.planTransfer(groups));
         }
-        return allEligible;
+        return allEligible && !transferPlanner.isAwaitingRates();
     }
 
     private void startMove(@Nullable Step step) {

@@ -47,6 +47,11 @@ final class TransferPlanner {
         convergence = new ConvergenceDetector(host, cluster);
     }
 
+    /** Returns true if {@link #planTransfer} may soon have another result without any gossip. */
+    boolean isAwaitingRates() {
+        return convergence.isSettling();
+    }
+
     /** Returns the next transfer among {@code groups}, all of whose members are healthy. */
     @Nullable
     Step planTransfer(List<LedGroup> groups) {

@@ -148,7 +148,7 @@ class ClusterControllerTest {
                     if (method.getName().equals("getFeatureLevel")) {
                         return FeatureLevel.CURRENT;
                     }
-                    if (method.getName().equals("getSyncCount")) {
+                    if (method.getReturnType() == int.class) {
                         return 0;
                     }
                     if (method.getName().equals("sampleLoops")) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
@@ -86,6 +87,22 @@ class DetectionTest extends ScriptedFailureTest {
         assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getView())
                 .isEqualTo(initialView + 1);
         assertThat(countViewChanges()).isEqualTo(countAfterPause);
+    }
+
+    @Test
+    void falseSuspicionLengthensTheNextDeadlineOfThatNode() {
+        startCluster();
+        writeFor(2_000);
+        cluster.getNode(primary).pause(150);
+        writeFor(1_000);
+        cluster.run(primary, Requests.transferPrimary(ScriptedClient.NAMESPACE, primary));
+        writeFor(1_000);
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(150);
+        writeFor(1_000);
+
+        assertThat(countViewChanges()).isEqualTo(initialCount);
     }
 
     @Test

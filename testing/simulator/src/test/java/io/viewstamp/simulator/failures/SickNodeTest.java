@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.simulator.control.ScriptedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes and links that are slow or unreliable, but not dead. In simulated time. */
 class SickNodeTest extends ScriptedFailureTest {
@@ -144,6 +149,78 @@ class SickNodeTest extends ScriptedFailureTest {
     private void keepLoopsBusy(String node) {
         cluster.getNode(node).chargeReplicaLoops(3);
         cluster.scheduler.schedule(4 * MILLISECOND, () -> keepLoopsBusy(node));
+    }
+
+    /** Gives each node enough observers for a verdict, also after a failure. */
+    private List<String> startClusterWithIdleNamespaces() {
+        startSettledCluster(5, NodeOptions.DEFAULT);
+        List<String> names =
+                IntStream.range(0, 20).mapToObj(index -> "idle" + index).toList();
+        names.forEach(name -> cluster.run(primary, Requests.create(name)));
+        runWrites(20_000);
+        primary = client.findPrimary();
+        backups = listMembers(primary).stream()
+                .filter(node -> !node.equals(primary))
+                .toList();
+        return names;
+    }
+
+    private List<String> listNamespacesLedBy(String node, List<String> names) {
+        return names.stream()
+                .filter(name ->
+                        cluster.getStatus(backups.getFirst(), name).getPrimary().equals(node))
+                .toList();
+    }
+
+    @Test
+    void idleNamespaceLeavesASickNodeAtItsFirstWriteOrAfterTheTimeout() {
+        List<String> names = startClusterWithIdleNamespaces();
+        List<String> ledNames = listNamespacesLedBy(primary, names);
+
+        injectFault(Fault.SLOW_DISK, primary);
+        runWrites(5_000);
+        assertThat(client.findPrimary()).isIn(backups);
+        assertThat(listNamespacesLedBy(primary, names)).isEqualTo(ledNames).hasSizeGreaterThan(1);
+
+        client.await(client.client.getNamespace(ledNames.getFirst()).putAsync("key", "value"));
+        runWrites(1_000);
+        assertThat(listNamespacesLedBy(primary, names)).isEqualTo(ledNames.subList(1, ledNames.size()));
+
+        runWrites((int) REPLACEMENT_TIMEOUT_MILLIS);
+        assertThat(listNamespacesLedBy(primary, names)).isEmpty();
+    }
+
+    @Test
+    void sickPrimaryTransfersItsRoleToTheOnlyRemainingBackup() {
+        startClusterWithIdleNamespaces();
+        cluster.getNode(backups.getLast()).kill();
+
+        injectFault(Fault.DELAYED_LINKS, primary);
+        runWrites(6_000);
+
+        assertThat(cluster.getStatus(backups.getFirst(), NAMESPACE).getPrimary())
+                .isEqualTo(backups.getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void sickBackupDoesNotSucceedAPrimaryThatItsPauseLeavesWithoutAQuorum(int sickIndex) {
+        startClusterWithIdleNamespaces();
+        ScriptedNode sickNode = cluster.getNode(backups.get(sickIndex));
+        injectFault(Fault.SLOW_DISK, backups.get(sickIndex));
+        runWrites(5_000);
+        cluster.getNode(backups.get(1 - sickIndex)).kill();
+        runWrites(3_000);
+        long initialView = cluster.getStatus(primary, NAMESPACE).getView();
+        int initialCount = sickNode.countEvents(ProtocolEvent.PRIMARY_TRANSFERRED);
+
+        sickNode.pause(1_000);
+        runWrites(6_000);
+
+        NamespaceStatus status = cluster.getStatus(primary, NAMESPACE);
+        assertThat(status.getView()).isGreaterThan(initialView);
+        assertThat(status.getPrimary()).isEqualTo(primary);
+        assertThat(sickNode.countEvents(ProtocolEvent.PRIMARY_TRANSFERRED)).isEqualTo(initialCount);
     }
 
     @Test
