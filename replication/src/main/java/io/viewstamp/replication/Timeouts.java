@@ -11,7 +11,7 @@ final class Timeouts {
     static final long SUSPICION_LIFETIME_MILLIS = 500;
 
     /** A quorum of suspicions needs one from another member that is at most this old. */
-    static final long CURRENT_SUSPICION_MILLIS = 40;
+    static final long CURRENT_SUSPICION_MILLIS = 60;
 
     /** For a primary whose node is alive but whose replica does not answer. */
     static final long PRIMARY_PING_MILLIS = 1_500;

@@ -56,7 +56,7 @@ final class LoadMonitor {
 
         double lateFraction;
 
-        /** Grows by up to the elapsed time while the loop is late and gets under half of its usual share, and otherwise falls. */
+        /** Grows while the loop is late and gets under half of its usual share, below a quarter by the elapsed time. Otherwise it falls. */
         long deficitNanos;
 
         LoopHistory(LoopSample firstSample) {
@@ -79,8 +79,8 @@ final class LoadMonitor {
         /** The pauses show a shortage also on a node without a load to compare with. It builds no backlog, so it may pause twice. */
         long computeDeficitChangeNanos(double share, double creditShare, long elapsedNanos) {
             double referenceShare = getReferenceShare();
-            double shareShortage =
-                    (referenceShare - 2 * (share + creditShare)) / Math.max(MIN_BUSY_CPU_SHARE, referenceShare);
+            double missingShare = referenceShare / 2 - share - creditShare;
+            double shareShortage = Math.min(1, 4 * missingShare / Math.max(MIN_BUSY_CPU_SHARE, referenceShare));
             double pauseShortage = 2 * ((double) pauseNanos / (double) elapsedNanos - creditShare) - 1;
             return (long) Math.max(
                     shareShortage * (double) Math.min(elapsedNanos, MAX_PAUSE_NANOS + deficitNanos),
