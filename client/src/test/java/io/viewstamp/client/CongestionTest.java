@@ -262,37 +262,6 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
-    void unansweredRenewalIsAlsoSentToABackupAndTheSlowNodeKeepsItsConnection() {
-        cluster.renewsSessions = false;
-        cluster.openSession(namespace, 4800);
-        loop.advanceMillis(1600);
-        Exchange stalled = a.take(RENEW_SESSIONS);
-        loop.advanceMillis(500);
-        b.take(RENEW_SESSIONS);
-        stalled.respond(createRenewal(4800));
-        loop.advanceMillis(1100);
-        assertThat(a.take(RENEW_SESSIONS).link()).isSameAs(stalled.link());
-    }
-
-    @Test
-    void refusedDuplicateOfARenewalIsRepeatedWhileTheSlowNodeAnswersOtherCalls() {
-        cluster.renewsSessions = false;
-        cluster.openSession(namespace, 4800);
-        loop.advanceMillis(1600);
-        a.take(RENEW_SESSIONS);
-
-        for (int duplicateCount = 0; duplicateCount < 3; duplicateCount++) {
-            for (int step = 0; step < 6; step++) {
-                assertThat(b.takeAll(RENEW_SESSIONS)).isEmpty();
-                var unused = namespace.getAsync("key");
-                a.take(RANGE).respond(createRange(1, false));
-                loop.advanceMillis(100);
-            }
-            b.take(RENEW_SESSIONS).reject(FailureCode.NOT_PRIMARY);
-        }
-    }
-
-    @Test
     void longRoundTripCausesNoBatches() {
         List.of(a, b, c).forEach(node -> node.roundTripMillis = 250);
         startReads(namespace, 1);

@@ -1,5 +1,6 @@
 package io.viewstamp.client;
 
+import java.util.random.RandomGenerator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -140,7 +141,7 @@ final class ScriptedCluster implements Transport {
         return ViewstampClient.builder()
                 .endpoints("a:1,b:1,c:1")
                 .environment(loop, this)
-                .random(new SplittableRandom(1))
+                .random(new ZeroPhaseRandom())
                 .directExecutor();
     }
 
@@ -169,6 +170,26 @@ final class ScriptedCluster implements Transport {
             }
         }
         return link;
+    }
+
+    /** Only the phase of the renewals is drawn as a double. They are then due a third of the TTL after the first opening. */
+    private static final class ZeroPhaseRandom implements RandomGenerator {
+        private final SplittableRandom random = new SplittableRandom(1);
+
+        @Override
+        public long nextLong() {
+            return random.nextLong();
+        }
+
+        @Override
+        public int nextInt() {
+            return random.nextInt();
+        }
+
+        @Override
+        public double nextDouble() {
+            return 0;
+        }
     }
 
     final class Node {

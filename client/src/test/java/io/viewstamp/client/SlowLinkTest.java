@@ -169,10 +169,10 @@ class SlowLinkTest extends ScriptedTest {
         cluster.openSession(namespace, 9000);
         Runnable backlog = startBacklog(Backlog.LARGE_RESPONSE);
         takeBypassingRenewals(4200, backlog).get(0).reject(FailureCode.NOT_PRIMARY);
-        List<Exchange> renewals = takeBypassingRenewals(1200, backlog);
 
-        assertThat(b.links).hasSize(2);
-        assertThat(renewals).map(Exchange::link).containsExactly(b.links.get(1));
+        Exchange renewal = b.take(RENEW_SESSIONS);
+        assertThat(b.links).containsExactly(renewal.link());
+        assertThat(b.inbox).isEmpty();
     }
 
     @Test

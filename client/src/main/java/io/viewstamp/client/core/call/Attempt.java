@@ -23,14 +23,12 @@ final class Attempt extends OpenRequest {
 
     private final NamespaceChannel channel;
     private final Call.Kind callKind;
-    private final @Nullable Consumer<Response> onLateResult;
 
     Attempt(Call call, Member member, int viewCount) {
         super(call.kind == Call.Kind.STREAM ? Kind.STREAM : Kind.PROMPT);
         this.call = call;
         this.channel = call.channel;
         this.callKind = call.kind;
-        this.onLateResult = call.onLateResult;
         this.member = member;
         this.viewCount = viewCount;
     }
@@ -51,9 +49,6 @@ final class Attempt extends OpenRequest {
             // In an outage only the oldest call is sent, so every result of a slow member may follow its call's
             // deadline.
             member.clearRefusals();
-            if (onLateResult != null) {
-                onLateResult.accept(response);
-            }
         }
         // Otherwise a queue whose responses all miss their deadlines would never recover.
         channel.shedLateCalls(callKind, member, nowNanos);

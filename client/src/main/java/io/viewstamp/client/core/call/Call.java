@@ -38,7 +38,10 @@ public final class Call implements Runnable {
     /** Merged into the request of each attempt of a write. */
     Request extraFields = Request.getDefaultInstance();
 
-    /** Receives the successful responses that arrive after the call has ended. */
+    /** The TTL of a renewal's sessions; 0 if it is unknown. */
+    long ttlNanos;
+
+    /** Receives the acknowledgement of a renewal that arrives after the call has ended. */
     @Nullable
     Consumer<Response> onLateResult;
 
@@ -65,16 +68,6 @@ public final class Call implements Runnable {
     /** The latest of the attempts without a response, which are linked to each other. */
     @Nullable
     Attempt openAttempts;
-
-    /** The latest attempt of a renewal on a second member, while it waits for the first. */
-    @Nullable
-    Attempt duplicate;
-
-    /** When a renewal was started. */
-    long startNanos;
-
-    /** The connections for renewals alone on which a renewal has been sent. */
-    List<NodeConnection> renewalConnections = List.of();
 
     /** The exactly-once number of a write; 0 before its first attempt under the current client id. */
     long requestNumber;
@@ -116,13 +109,15 @@ public final class Call implements Runnable {
         return call;
     }
 
+    /** Creates a renewal that is sent and repeated until its deadline. {@code onAcknowledged} may also run later. */
     public static Call createRenewal(
             NamespaceChannel channel,
             Supplier<Request.Builder> requestFactory,
-            Completion completion,
-            Consumer<Response> onLateResult) {
-        Call call = new Call(channel, Kind.RENEWAL, requestFactory, null, completion);
-        call.onLateResult = onLateResult;
+            long ttlNanos,
+            Consumer<Response> onAcknowledged) {
+        Call call = new Call(channel, Kind.RENEWAL, requestFactory, null, Completion.of(onAcknowledged, failure -> {}));
+        call.ttlNanos = ttlNanos;
+        call.onLateResult = onAcknowledged;
         return call;
     }
 

@@ -1,5 +1,6 @@
 package io.viewstamp.client.core.call;
 
+import io.viewstamp.client.core.runtime.Durations;
 import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
@@ -39,15 +40,13 @@ public final class NamespaceChannel {
 
     private static final long RATE_REFUSAL_RETENTION_NANOS = 10 * SECOND_NANOS;
 
-    /** A renewal behind a backlog gets a further attempt after each such part of its timeout. */
-    private static final int BYPASS_TIMEOUT_DIVISOR = 4;
-
     private final ClientCore core;
     private final ClientRuntime runtime;
     private final String name;
     private final MemberSelector selector;
     private final RouteTracker routes;
     private final PendingCalls calls;
+    private final RenewalSender renewals;
     private final OutageDetector outageDetector;
     private final Runnable sendTask = this::sendCalls;
     private @Nullable Consumer<Failure> groupEndListener;
@@ -77,6 +76,7 @@ public final class NamespaceChannel {
         this.outageDetector =
                 new OutageDetector(runtime, name, () -> routes.getProblem().getMessage());
         this.calls = new PendingCalls(core, routes::getGroupId);
+        this.renewals = new RenewalSender(this, runtime, selector, routes, calls);
     }
 
     public String getName() {
@@ -142,16 +142,16 @@ public final class NamespaceChannel {
             calls.failCalls(List.of(call), Failures.CLIENT_CLOSED);
         } else if (call.pinnedGroupId != 0 && call.pinnedGroupId != getGroupId()) {
             calls.failCalls(List.of(call), createGroupEndedFailure(call.pinnedGroupId));
+        } else if (call.kind == Call.Kind.RENEWAL) {
+            addToCore();
+            core.recordNamespaceUse(getGroupId(), nowNanos);
+            renewals.startRenewal(call, nowNanos);
         } else if (call.admitted && calls.getQueue(call).exceedsQueueDelayLimit(call, nowNanos)) {
             calls.failCalls(List.of(call), getOverloadFailure());
         } else {
             addToCore();
             core.recordNamespaceUse(getGroupId(), nowNanos);
             calls.enqueueCall(call, nowNanos);
-            if (call.kind == Call.Kind.RENEWAL) {
-                call.startNanos = nowNanos;
-                bypassBacklog(call, nowNanos);
-            }
             sendCalls(nowNanos);
         }
     }
@@ -168,18 +168,13 @@ public final class NamespaceChannel {
     void onTimer(long nowNanos) {
         List<Call> expiredCalls = calls.listExpiredCalls(nowNanos);
         if (!expiredCalls.isEmpty()) {
-            calls.failCalls(
-                    expiredCalls,
-                    Failures.createTimeout(
-                            "timeout elapsed for namespace '" + name + "'",
-                            Objects.requireNonNullElseGet(findRecentRateRefusal(), routes::getProblem)));
+            calls.failCalls(expiredCalls, createTimeoutFailure());
         }
-        if (calls.hasQueuedCalls()) {
+        if (calls.hasQueuedCalls() || renewals.hasRenewals()) {
             outageDetector.onTimer(nowNanos);
+            renewals.sendRenewals(nowNanos);
             selector.markLateMembers(nowNanos);
-            endSettlingForLateRenewal(nowNanos);
             sendCalls(nowNanos);
-            duplicateLateRenewals(nowNanos);
         }
         if (selector.prepareToLeaveStoppingMembers(nowNanos)) {
             calls.retryCalls(member -> false, member -> member.connection.isStopping());
@@ -206,10 +201,11 @@ public final class NamespaceChannel {
     void onConnectionChanged(NodeConnection connection) {
         if (!connection.isReady()) {
             calls.onConnectionLost(connection);
+            renewals.onConnectionLost(connection);
         }
         routes.onConnectionChanged(connection, runtime.getNowNanos());
+        renewals.sendRenewals(runtime.getNowNanos());
         sendCalls();
-        duplicateLateRenewals(runtime.getNowNanos());
     }
 
     void onAddressChanged(RouteMember member) {
@@ -223,6 +219,7 @@ public final class NamespaceChannel {
     void onMembersChanged() {
         Predicate<Member> removed = member -> !selector.getMembers().contains(member);
         calls.retryCalls(removed, removed.or(selector::mustMoveStreams));
+        renewals.sendRenewals(runtime.getNowNanos());
         sendCalls();
     }
 
@@ -249,13 +246,18 @@ public final class NamespaceChannel {
                             OpenRequest.create(OpenRequest.Kind.PROMPT, (response, nowNanos) -> {}),
                             runtime.getNowNanos()));
         }
-        calls.failCalls(calls.listCalls(), Failures.CLIENT_CLOSED);
+        failAllCalls(Failures.CLIENT_CLOSED);
+    }
+
+    private void failAllCalls(Failure failure) {
+        renewals.failRenewals(failure);
+        calls.failCalls(calls.listCalls(), failure);
     }
 
     /** Returns true if the core may drop this channel, which then adds itself again at its next use. */
     boolean detachIfUnused() {
         boolean mustKeepClientId = calls.hadUnknownOutcome() && getGroupId() != 0;
-        if (!usedSinceSweep && !mustKeepClientId && !calls.hasQueuedCalls() && !calls.hasEstablishedStreams()) {
+        if (!usedSinceSweep && !mustKeepClientId && !calls.hasQueuedCalls() && !renewals.hasRenewals() && !calls.hasEstablishedStreams()) {
             addedToCore = false;
             routes.setAttached(false);
         }
@@ -289,7 +291,7 @@ public final class NamespaceChannel {
         if (member == null) {
             return;
         }
-        if (hedging) {
+        if (hedging && !member.isLate(nowNanos)) {
             calls.retryCalls(other -> other.isLate(nowNanos), other -> false);
         }
         SendScheduler scheduler = member.connection.getScheduler();
@@ -297,13 +299,12 @@ public final class NamespaceChannel {
                 call != null;
                 call = calls.peekSendable(member, nowNanos)) {
             // Refusing the whole backlog again and again would take the CPU time that a restarted node needs to load.
-            if (call.kind != Call.Kind.RENEWAL && member.isBeingProbed(runtime, nowNanos)) {
+            if (member.isBeingProbed(runtime, nowNanos)) {
                 return;
             }
             long latestNanos = call.queuedNanos + (call.deadlineNanos - call.queuedNanos) / BATCH_TIMEOUT_DIVISOR;
             // The calls of a stalled queue must not take the whole window. One prompt response lets it grow.
-            boolean skipsWindow = call.kind == Call.Kind.RENEWAL
-                    || (calls.getQueue(call).getInFlightCount() == 0 && !scheduler.isCongested(nowNanos));
+            boolean skipsWindow = calls.getQueue(call).getInFlightCount() == 0 && !scheduler.isCongested(nowNanos);
             if (!skipsWindow && !scheduler.tryAcquireTurn(sendTask, latestNanos, nowNanos)) {
                 return;
             }
@@ -311,67 +312,8 @@ public final class NamespaceChannel {
         }
     }
 
-    /** The member that has received the calls may be cut off too, and a session cannot wait for that to be certain. */
-    private void endSettlingForLateRenewal(long nowNanos) {
-        Call renewal = calls.getQueue(Call.Kind.RENEWAL).getHead();
-        if (renewal != null) {
-            long dueNanos = renewal.startNanos + (renewal.deadlineNanos - renewal.startNanos) / 2;
-            if (nowNanos >= dueNanos) {
-                selector.endSettling();
-            } else {
-                runtime.wakeAt(dueNanos);
-            }
-        }
-    }
-
-    /**
-     * A renewal cannot overtake the bytes that are queued on its connection, and its member is not late while it answers those. After
-     * a quarter of its timeout it therefore also goes to another member, and again after each further quarter if that one has refused it.
-     */
-    private void duplicateLateRenewals(long nowNanos) {
-        for (Call call = calls.getQueue(Call.Kind.RENEWAL).getHead(); call != null; call = call.next) {
-            bypassBacklog(call, nowNanos);
-            Attempt first = call.attempt;
-            Attempt duplicate = call.duplicate;
-            if (first == null || first.previous != null || (duplicate != null && !duplicate.isAbandoned())) {
-                continue;
-            }
-            long dueNanos = (duplicate == null ? first : duplicate).sentNanos
-                    + (call.deadlineNanos - call.startNanos) / BYPASS_TIMEOUT_DIVISOR;
-            if (nowNanos < dueNanos) {
-                runtime.wakeAt(dueNanos);
-                continue;
-            }
-            Member second = selector.selectSecondMember(first.member, nowNanos);
-            if (second != null) {
-                call.duplicate = sendAttempt(call, second, nowNanos);
-                call.addOpenAttempt(call.duplicate);
-            }
-        }
-    }
-
-    /** On a slow link every member's connection can have a backlog, so a late renewal gets one that carries nothing else. */
-    private void bypassBacklog(Call renewal, long nowNanos) {
-        long timeoutNanos = renewal.deadlineNanos - renewal.startNanos;
-        long intervalNanos = Math.max(MILLISECOND_NANOS, timeoutNanos / BYPASS_TIMEOUT_DIVISOR);
-        long remainingNanos = renewal.startNanos + intervalNanos * (renewal.renewalConnections.size() + 1) - nowNanos;
-        runtime.wakeAt(nowNanos + (remainingNanos > 0 ? remainingNanos : intervalNanos / 2));
-        // A node that is merely slow or paused would get a handshake from each of its clients.
-        if (remainingNanos > 0 || !selector.hasTransferredBulkSince(renewal.startNanos)) {
-            return;
-        }
-        Member member = selector.selectRenewalMember(renewal.renewalConnections, nowNanos);
-        if (member != null) {
-            renewal.renewalConnections = new ArrayList<>(renewal.renewalConnections);
-            renewal.renewalConnections.add(member.connection);
-            member.connection.keepOpenUntil(renewal.deadlineNanos + timeoutNanos);
-            renewal.addOpenAttempt(sendAttempt(renewal, member, nowNanos));
-        }
-    }
-
     private Attempt sendAttempt(Call call, Member member, long nowNanos) {
-        long remainingMillis = Math.max(1, (call.deadlineNanos - nowNanos) / MILLISECOND_NANOS);
-        int timeoutMillis = call.deadlineNanos == NEVER ? 0 : (int) Math.min(remainingMillis, Integer.MAX_VALUE);
+        int timeoutMillis = Durations.toTimeoutMillis(call.deadlineNanos, nowNanos);
         runtime.getMonitor().incrementCount(ClientCounter.ATTEMPTS);
         Attempt attempt = new Attempt(call, member, routes.getViewCount());
         if (selector.isPreferred(member)) {
@@ -457,7 +399,7 @@ public final class NamespaceChannel {
         sendCalls(nowNanos);
     }
 
-    /** Called after each response of {@code member}. Renewals and streams are few, and are worth a late attempt. */
+    /** Called after each response of {@code member}. Streams are few, and are worth a late attempt. */
     void shedLateCalls(Call.Kind kind, Member member, long nowNanos) {
         CallQueue queue = calls.getQueue(kind);
         if (queue.hasUnsentCalls() && (kind == Call.Kind.READ || kind == Call.Kind.WRITE)) {
@@ -500,12 +442,7 @@ public final class NamespaceChannel {
         switch (failure.getCode()) {
             case NOT_PRIMARY, UNAVAILABLE, OUTCOME_UNKNOWN -> {
                 calls.scheduleRetry(call);
-                routes.setLastError(failure);
-                // A view change since the attempt explains the refusal, and the member may serve again.
-                if (attempt.viewCount == routes.getViewCount()) {
-                    attempt.member.recordRefusal(runtime, failure, nowNanos);
-                }
-                routes.offerRoute(failure.getRoute(), attempt.member.connection);
+                routes.recordRefusal(attempt.member, attempt.viewCount, failure, nowNanos);
             }
             case OVERLOADED, OUT_OF_ORDER -> {
                 recordServing(attempt.member, nowNanos);
@@ -543,9 +480,15 @@ public final class NamespaceChannel {
         }
     }
 
-    private void recordServing(Member member, long nowNanos) {
+    void recordServing(Member member, long nowNanos) {
         routes.recordServing(member, nowNanos);
         outageDetector.onServed();
+    }
+
+    Failure createTimeoutFailure() {
+        return Failures.createTimeout(
+                "timeout elapsed for namespace '" + name + "'",
+                Objects.requireNonNullElseGet(findRecentRateRefusal(), routes::getProblem));
     }
 
     /** A rate limit serves some calls between its refusals, and remains the likeliest cause of the timeouts of the others. */
@@ -578,6 +521,7 @@ public final class NamespaceChannel {
         public Runnable detachFromGroup() {
             Failure failure = createGroupEndedFailure(getGroupId());
             List<Call> failedCalls = calls.detachFromGroup();
+            failedCalls.addAll(renewals.detachFromGroup());
             return () -> {
                 calls.failCalls(failedCalls, failure);
                 if (groupEndListener != null) {
@@ -598,7 +542,7 @@ public final class NamespaceChannel {
 
         @Override
         public void onResolveFailed(Failure failure) {
-            calls.failCalls(calls.listCalls(), failure);
+            failAllCalls(failure);
         }
     }
 }

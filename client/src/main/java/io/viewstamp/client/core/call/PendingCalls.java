@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The unfinished calls of one namespace, by queue, and the end of their attempts. Sends no attempt itself. */
+/** The unfinished calls of one namespace except renewals, by queue, and the end of their attempts. Sends no attempt itself. */
 final class PendingCalls {
     /** The responses of this many small calls keep an etcd loop busy for about 2 ms. */
     private static final int MAX_ISOLATED_WEIGHT = 64;
@@ -36,7 +36,6 @@ final class PendingCalls {
     private final ClientCore core;
     private final ClientRuntime runtime;
     private final LongSupplier groupId;
-    private final CallQueue renewals = new CallQueue();
     private final CallQueue reads = new CallQueue();
 
     /** At most one call; separate, so that the writes that need it do not wait for a backlog of reads. */
@@ -72,7 +71,6 @@ final class PendingCalls {
         return !(reads.isEmpty()
                 && writes.getQueue().isEmpty()
                 && registrations.isEmpty()
-                && renewals.isEmpty()
                 && openingStreams.isEmpty());
     }
 
@@ -80,7 +78,6 @@ final class PendingCalls {
         return reads.hasUnsentCalls()
                 || writes.hasUnsentCalls()
                 || registrations.hasUnsentCalls()
-                || renewals.hasUnsentCalls()
                 || openingStreams.hasUnsentCalls();
     }
 
@@ -90,7 +87,7 @@ final class PendingCalls {
 
     CallQueue getQueue(Call.Kind kind) {
         return switch (kind) {
-            case RENEWAL -> renewals;
+            case RENEWAL -> throw new IllegalArgumentException("kind=RENEWAL has no queue");
             case WRITE -> writes.getQueue();
             case READ -> reads;
             case REGISTRATION -> registrations;
@@ -104,13 +101,10 @@ final class PendingCalls {
         runtime.wakeAt(nextDeadlineNanos);
     }
 
-    /** Returns a renewal, or else the oldest of the calls that their queues permit. */
+    /** Returns the oldest of the calls that their queues permit. */
     @Nullable
     Call peekSendable(Member member, long nowNanos) {
-        Call renewal = renewals.peekSendable(runtime, nowNanos);
-        return renewal != null
-                ? renewal
-                : selectOlder(
+        return selectOlder(
                         selectOlder(
                                 peekSendableWrite(member, nowNanos), openingStreams.peekSendable(runtime, nowNanos)),
                         exceedsIsolatedWeight(reads, nowNanos) ? null : reads.peekSendable(runtime, nowNanos));
@@ -283,7 +277,9 @@ final class PendingCalls {
 
     /** Stops waiting for every attempt of the call. */
     void endAttempts(Call call) {
-        getQueue(call).markNotInFlight(call);
+        if (call.queue != null) {
+            call.queue.markNotInFlight(call);
+        }
         for (Attempt attempt = call.openAttempts; attempt != null; attempt = call.openAttempts) {
             if (call.kind == Call.Kind.STREAM) {
                 sendStreamControl(attempt, Request.newBuilder().setCancelStream(Empty.getDefaultInstance()));
@@ -308,7 +304,6 @@ final class PendingCalls {
 
     List<Call> listCalls() {
         List<Call> calls = new ArrayList<>();
-        renewals.collectCalls(calls);
         writes.getQueue().collectCalls(calls);
         registrations.collectCalls(calls);
         reads.collectCalls(calls);

@@ -121,6 +121,7 @@ public final class NodeConnection {
 
     private int timeoutCount;
     private long lastFrameNanos;
+    private long lastResponseNanos;
 
     /** The last progress of a large frame, or of a batch of requests. */
     private long lastBulkTransferNanos = Long.MIN_VALUE;
@@ -232,7 +233,7 @@ public final class NodeConnection {
 
     /** Suspends the idle timeout until {@code timeNanos}. */
     public void keepOpenUntil(long timeNanos) {
-        keepOpenUntilNanos = timeNanos;
+        keepOpenUntilNanos = Math.max(keepOpenUntilNanos, timeNanos);
     }
 
     public void retain() {
@@ -292,6 +293,10 @@ public final class NodeConnection {
     }
 
     private void recordSend(OpenRequest request, int requestBytes, long nowNanos) {
+        if (request.kind == OpenRequest.Kind.RENEWAL) {
+            waitingSinceNanos = requests.size() == 1 ? nowNanos : waitingSinceNanos;
+            return;
+        }
         if (!scheduler.hasRequestsInFlight()) {
             sparse = nowNanos - waitingSinceNanos > RoundTripEstimator.MIN_TIMEOUT_NANOS;
             waitingSinceNanos = nowNanos;
@@ -346,6 +351,12 @@ public final class NodeConnection {
                     OpenRequest.create(OpenRequest.Kind.PROMPT, (response, receivedNanos) -> {}),
                     nowNanos);
             runtime.wakeAt(nowNanos + roundTrips.getTimeoutNanos(nowNanos));
+        }
+    }
+
+    public void pingIfSilentSince(long timeNanos, long nowNanos) {
+        if (lastResponseNanos <= timeNanos) {
+            sendPing(nowNanos);
         }
     }
 
@@ -562,7 +573,7 @@ public final class NodeConnection {
         if (request == null) {
             return;
         }
-        boolean timed = request.weight > 0;
+        boolean timed = request.weight > 0 || request.kind == OpenRequest.Kind.RENEWAL;
         if (timed) {
             recordResponse(request, response, frameBytes, nowNanos);
         }
@@ -587,7 +598,7 @@ public final class NodeConnection {
     private void recordResponse(OpenRequest request, Response response, int frameBytes, long nowNanos) {
         long serverDelayNanos = Durations.fromUnsignedMillis(response.getServerDelayMillis());
         long networkDelayNanos = roundTrips.recordSample(nowNanos - request.sentNanos, serverDelayNanos, nowNanos);
-        if (!response.hasPing() && !response.hasRoute()) {
+        if (request.weight > 0 && !response.hasPing() && !response.hasRoute()) {
             scheduler.recordResponse(request.weight, frameBytes, networkDelayNanos, request.sentNanos, nowNanos);
         }
         scheduler.releaseWeight(request.weight);
@@ -596,6 +607,7 @@ public final class NodeConnection {
                         ? Math.min(abandonedSinceNanos, nowNanos)
                         : NEVER;
         request.weight = 0;
+        lastResponseNanos = nowNanos;
         waitingSinceNanos = nowNanos;
         timeoutCount = 0;
         if (!response.hasPing() || !scheduler.hasRequestsInFlight()) {

@@ -9,6 +9,8 @@ public abstract class OpenRequest {
         PROMPT,
         /** As {@link #PROMPT} for the first response. */
         STREAM,
+        /** As {@link #PROMPT}, but holds no part of the window, and its sender decides when it is late. */
+        RENEWAL,
         /** May take any time, which says nothing about the node or the network. */
         LONG_RUNNING
     }

@@ -78,6 +78,15 @@ public final class Member {
         waitingSinceNanos = timeNanos;
     }
 
+    boolean isHealthy(long nowNanos) {
+        return !isSick && !isLate(nowNanos) && !isRefusing(nowNanos);
+    }
+
+    /** True if it is healthy, connected and not stopping. */
+    public boolean isUsable(long nowNanos) {
+        return connection.isReady() && !connection.isStopping() && isHealthy(nowNanos);
+    }
+
     boolean isRefusing(long nowNanos) {
         return nowNanos < refusingUntilNanos;
     }
@@ -97,7 +106,7 @@ public final class Member {
 
     /** Returns the time before which the member gets no further attempt. */
     long getRetryNanos() {
-        return Math.max(retryNanos, lateUntilNanos);
+        return retryNanos;
     }
 
     public void recordResponse(long nowNanos) {
@@ -106,7 +115,7 @@ public final class Member {
     }
 
     /** All refusals during one delay count as one. */
-    public void recordRefusal(ClientRuntime runtime, Failure failure, long nowNanos) {
+    void recordRefusal(ClientRuntime runtime, Failure failure, long nowNanos) {
         refusingUntilNanos = nowNanos + REFUSAL_PERIOD_NANOS;
         if (nowNanos >= retryNanos) {
             retryNanos = nowNanos

@@ -1,5 +1,7 @@
 package io.viewstamp.client.core.routing;
 
+import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * changes, so a failure moves only a part of the clients. An overloaded member loses its rank. See journal/decisions/client-policy.md.
  */
 public final class MemberSelector {
+    /** The penalty of a member that must not be selected. */
+    public static final int EXCLUDED = Integer.MAX_VALUE;
+
     /** For a member that answers pings but not calls. It may be cut off, or only wait for a disk or a view change. */
     private static final long MIN_LATE_NANOS = 500 * MILLISECOND_NANOS;
 
@@ -192,7 +197,7 @@ public final class MemberSelector {
     void leaveSlowMember(Member serving, long nowNanos) {
         if (spreading && isPreferred(serving) && slowMemberTimer.pollExpiry(serving.connection, nowNanos)) {
             candidates.stream()
-                    .filter(member -> member != serving && isUsable(member, nowNanos))
+                    .filter(member -> member != serving && member.isUsable(nowNanos))
                     .findFirst()
                     .ifPresent(successor -> candidates = candidates.stream()
                             .sorted(Comparator.comparing(member -> member != successor))
@@ -210,24 +215,16 @@ public final class MemberSelector {
     /** Returns false if every member is sick, or has failed, refused or been late. */
     boolean hasHealthyMember(long nowNanos) {
         for (Member member : members) {
-            if (isHealthy(member, nowNanos)) {
+            if (member.isHealthy(nowNanos)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean isHealthy(Member member, long nowNanos) {
-        return !member.isSick && !member.isLate(nowNanos) && !member.isRefusing(nowNanos);
-    }
-
     /** Returns true if a healthy member that is not stopping has a ready connection. */
     public boolean hasConnectedMember(long nowNanos) {
-        return members.stream().anyMatch(member -> isUsable(member, nowNanos));
-    }
-
-    private static boolean isUsable(Member member, long nowNanos) {
-        return member.connection.isReady() && !member.connection.isStopping() && isHealthy(member, nowNanos);
+        return members.stream().anyMatch(member -> member.isUsable(nowNanos));
     }
 
     /** Returns true if a member is stopping, and another can take its streams. Connects to one if necessary. */
@@ -255,7 +252,7 @@ public final class MemberSelector {
     public Member acquireSpreadMember(long nowNanos) {
         if (!spreading || candidates.isEmpty()) {
             return null;
-        } else if (isUsable(candidates.get(0), nowNanos)) {
+        } else if (candidates.get(0).isUsable(nowNanos)) {
             return candidates.get(0);
         }
         dialPreferredIfDue(nowNanos);
@@ -275,7 +272,7 @@ public final class MemberSelector {
         Member unconnected = null;
         for (int index = 0; index < candidates.size(); index++) {
             Member member = candidates.get(index);
-            if (!isHealthy(member, nowNanos) || (member.connection.isStopping() && hasConnectedMember(nowNanos))) {
+            if (!member.isHealthy(nowNanos) || (member.connection.isStopping() && hasConnectedMember(nowNanos))) {
                 continue;
             }
             if (member.connection.isReady() && (unconnected != candidates.get(0) || served)) {
@@ -301,50 +298,48 @@ public final class MemberSelector {
         return selectUnhealthyMember(nowNanos);
     }
 
-    /** Returns a healthy member other than {@code busy} with a ready connection. If there is none, connects to one. */
+    /** Returns the member with a ready connection and the least penalty, or null if each is {@link #EXCLUDED}. */
     @Nullable
-    public Member selectSecondMember(Member busy, long nowNanos) {
-        List<Member> others = candidates.stream()
-                .filter(member -> member != busy && isHealthy(member, nowNanos))
-                .toList();
-        Member ready = others.stream()
-                .filter(member -> member.connection.isReady())
-                .findFirst()
-                .orElse(null);
-        if (ready == null && !others.isEmpty()) {
-            others.get(0).connection.ensureConnected(nowNanos);
-        } else if (ready == null) {
-            dialUnhealthyMember(nowNanos);
+    public Member selectConnectedMember(ToIntFunction<Member> penaltyFunction) {
+        Member selected = null;
+        int minPenalty = EXCLUDED;
+        for (Member member : candidates) {
+            int penalty = member.connection.isReady() ? penaltyFunction.applyAsInt(member) : EXCLUDED;
+            if (penalty < minPenalty) {
+                selected = member;
+                minPenalty = penalty;
+            }
         }
-        return ready;
+        return selected;
     }
 
-    public boolean hasTransferredBulkSince(long timeNanos) {
-        return members.stream().anyMatch(member -> member.connection.hasTransferredBulkSince(timeNanos));
+    /** Connects to a further member, unless one other than {@code busy} is usable. */
+    public void ensureSecondConnection(Member busy, long nowNanos) {
+        List<Member> others =
+                candidates.stream().filter(member -> member != busy).toList();
+        if (others.stream().noneMatch(member -> member.isUsable(nowNanos))) {
+            dialOneConnection(others.stream().map(member -> member.connection).toList(), nowNanos);
+        }
     }
 
     /**
-     * Returns a member whose connection carries only renewals, is ready and is not among {@code usedConnections}. If there is
-     * none, opens one, preferably to a node that is known to be reachable.
+     * Returns a member whose connection carries only renewals, is ready and is {@code suitable}. If there is none, opens one,
+     * preferably to a node that is known to be reachable.
      */
     @Nullable
-    public Member selectRenewalMember(List<NodeConnection> usedConnections, long nowNanos) {
-        List<NodeConnection> unused = candidates.stream()
+    public Member selectRenewalMember(Predicate<NodeConnection> suitable, long nowNanos) {
+        List<NodeConnection> choices = candidates.stream()
                 .sorted(Comparator.comparing(member -> !member.connection.isReady()))
                 .map(member -> connections.getRenewalConnection(member.connection.getAddress()))
-                .filter(connection -> !usedConnections.contains(connection))
+                .filter(suitable)
                 .toList();
-        for (NodeConnection connection : unused) {
+        for (NodeConnection connection : choices) {
             if (connection.isReady() && !connection.isSuspected()) {
                 return new Member(connection);
             }
         }
-        dialOneConnection(unused, nowNanos);
+        dialOneConnection(choices, nowNanos);
         return null;
-    }
-
-    public void endSettling() {
-        settledNanos = 0;
     }
 
     private boolean isSettling(long nowNanos) {

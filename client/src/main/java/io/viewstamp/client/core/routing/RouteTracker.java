@@ -143,6 +143,16 @@ public final class RouteTracker {
         checkStandby(nowNanos);
     }
 
+    /** Notes that {@code member} cannot serve an attempt that was sent at {@code attemptViewCount}. */
+    public void recordRefusal(Member member, int attemptViewCount, Failure failure, long nowNanos) {
+        lastError = failure;
+        // A view change since the attempt explains the refusal, and the member may serve again.
+        if (attemptViewCount == viewCount) {
+            member.recordRefusal(runtime, failure, nowNanos);
+        }
+        offerRoute(failure.getRoute(), member.connection);
+    }
+
     /** Call this when a stream of grants is established. */
     public void markStandbyUrgent(long nowNanos) {
         standby.markUrgent(nowNanos);

@@ -8,6 +8,7 @@ public final class ClientRuntime {
     private final ClientSettings settings;
     private final ClientLoop loop;
     private final RandomGenerator random;
+    private final RenewalGrid renewalGrid;
     private final long originNanos;
     private final DeadlineTimer deadlineTimer;
     private final ClientMonitor monitor = new ClientMonitor();
@@ -17,6 +18,7 @@ public final class ClientRuntime {
         this.settings = settings;
         this.loop = loop;
         this.random = random;
+        this.renewalGrid = new RenewalGrid(random);
         this.originNanos = loop.nanoTime();
         this.deadlineTimer = new DeadlineTimer(this, timerTask);
     }
@@ -35,6 +37,10 @@ public final class ClientRuntime {
 
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    public RenewalGrid getRenewalGrid() {
+        return renewalGrid;
     }
 
     /** Callable from any thread. */

@@ -26,4 +26,10 @@ public final class Durations {
     public static long fromUnsignedMillis(int millis) {
         return Integer.toUnsignedLong(millis) * MILLISECOND_NANOS;
     }
+
+    /** Returns the {@code timeout_millis} of a request: at least 1, or 0 if {@code deadlineNanos} is {@link #NEVER}. */
+    public static int toTimeoutMillis(long deadlineNanos, long nowNanos) {
+        long remainingMillis = Math.max(1, (deadlineNanos - nowNanos) / MILLISECOND_NANOS);
+        return deadlineNanos == NEVER ? 0 : (int) Math.min(remainingMillis, Integer.MAX_VALUE);
+    }
 }

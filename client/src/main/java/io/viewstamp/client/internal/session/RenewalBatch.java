@@ -18,6 +18,10 @@ final class RenewalBatch {
 
     final List<DefaultSession> sessions = new ArrayList<>();
     final RenewSessionsRequest.Builder request = RenewSessionsRequest.newBuilder();
+
+    /** The earliest first send among the latest acknowledged renewals of its sessions. */
+    long acknowledgedSendNanos = Long.MAX_VALUE;
+
     private int loadCount;
     private int sizeBytes;
 

@@ -1,5 +1,6 @@
 package io.viewstamp.client.internal.session;
 
+import io.viewstamp.client.core.runtime.RenewalGrid;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
@@ -31,12 +32,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renews the sessions of one namespace, in batches and with one timer. A session is due after a third of its TTL;
- * sessions that are at least half-way there join the batch, which aligns their schedules.
+ * Renews the sessions of one namespace at the times of the client's {@link RenewalGrid}, whether or not earlier renewals are
+ * answered. Sessions with one TTL share a request.
  */
 public final class SessionKeeper {
-    private static final long FAILURE_DELAY_NANOS = 50 * Durations.MILLISECOND_NANOS;
-
     /** Between the renewals of a session whose shard loads do not fit into one. */
     private static final long LOAD_REPORT_DELAY_NANOS = 100 * Durations.MILLISECOND_NANOS;
 
@@ -49,11 +48,10 @@ public final class SessionKeeper {
     private final Map<DefaultSession, Schedule> schedules = new LinkedHashMap<>();
 
     private static final class Schedule {
-        /** {@link Durations#NEVER} while a renewal is pending. */
         long dueNanos;
 
-        /** The first send since the last acknowledgement. */
-        long tryingSinceNanos = Durations.NEVER;
+        /** The first send of the latest acknowledged renewal, or of the session's opening. */
+        long acknowledgedSendNanos;
     }
 
     public SessionKeeper(
@@ -98,9 +96,8 @@ public final class SessionKeeper {
                             namespace, this, response.getWrite().getSession(), firstSendNanos);
                     channel.setGroupEndListener(
                             failure -> listSessions().forEach(ended -> ended.end(LossReason.SESSION_ENDED, failure)));
-                    schedules.put(session, new Schedule());
+                    addSchedule(session, firstSendNanos);
                     registerSession(session, secret);
-                    scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
                     future.runUnlessDelivered(() -> context.runOnLoop(session::startClose));
                     if (context.refusesNewSessions()) {
                         session.startClose();
@@ -136,100 +133,87 @@ public final class SessionKeeper {
         }
     }
 
-    private void scheduleRenewal(DefaultSession session, long dueNanos) {
-        Schedule schedule = schedules.get(session);
-        if (schedule != null) {
-            schedule.dueNanos = dueNanos;
-            deadlineTimer.wakeAt(dueNanos);
-        }
+    private void addSchedule(DefaultSession session, long firstSendNanos) {
+        Schedule schedule = new Schedule();
+        schedule.acknowledgedSendNanos = firstSendNanos;
+        schedule.dueNanos = getNextDueNanos(firstSendNanos, session.getTtlNanos());
+        schedules.put(session, schedule);
+        deadlineTimer.wakeAt(schedule.dueNanos);
+    }
+
+    private long getNextDueNanos(long timeNanos, long ttlNanos) {
+        return context.getRuntime().getRenewalGrid().getNextDueNanos(timeNanos, ttlNanos);
     }
 
     private void runTimer() {
         long nowNanos = context.getNowNanos();
-        boolean anyDue = schedules.values().stream().anyMatch(schedule -> schedule.dueNanos <= nowNanos);
-        List<DefaultSession> batch = new ArrayList<>();
+        Map<Long, RenewalBatch> batchesByTtl = new LinkedHashMap<>(2);
+        List<RenewalBatch> batches = new ArrayList<>(1);
         schedules.forEach((session, schedule) -> {
-            if (anyDue && schedule.dueNanos <= nowNanos + session.getTtlNanos() / 6) {
-                schedule.dueNanos = Durations.NEVER;
-                schedule.tryingSinceNanos = Math.min(schedule.tryingSinceNanos, nowNanos);
-                batch.add(session);
+            if (schedule.dueNanos <= nowNanos) {
+                schedule.dueNanos = getNextDueNanos(nowNanos, session.getTtlNanos());
+                List<ShardLoadReport> reports = session.getShards().takeLoadReports();
+                RenewalBatch batch = batchesByTtl.get(session.getTtlNanos());
+                while (batch == null || !batch.tryAddSession(session, reports)) {
+                    batch = new RenewalBatch();
+                    batchesByTtl.put(session.getTtlNanos(), batch);
+                    batches.add(batch);
+                }
+                batch.acknowledgedSendNanos = Math.min(batch.acknowledgedSendNanos, schedule.acknowledgedSendNanos);
             }
             deadlineTimer.wakeAt(schedule.dueNanos);
         });
+        batches.forEach(batch -> renewBatch(batch, nowNanos));
         for (DefaultSession session : listSessions()) {
             if (session.checkDeadline(nowNanos)) {
                 deadlineTimer.wakeAt(session.getCoreDeadlineNanos());
             }
         }
-        renewSessions(batch, nowNanos);
     }
 
-    private void renewSessions(List<DefaultSession> sessions, long firstSendNanos) {
-        RenewalBatch batch = new RenewalBatch();
-        for (DefaultSession session : sessions) {
-            List<ShardLoadReport> reports = session.getShards().takeLoadReports();
-            while (!batch.tryAddSession(session, reports)) {
-                renewBatch(batch.sessions, batch.request, firstSendNanos);
-                batch = new RenewalBatch();
-            }
-        }
-        if (!batch.sessions.isEmpty()) {
-            renewBatch(batch.sessions, batch.request, firstSendNanos);
-        }
-    }
-
-    private void renewBatch(List<DefaultSession> batch, RenewSessionsRequest.Builder request, long firstSendNanos) {
-        Completion completion = Completion.of(
-                response -> applyRenewals(batch, response.getRenewSessions(), firstSendNanos), failure -> {
-                    // A timeout is followed by a new renewal at once, for as long as the outage lasts.
-                    long dueNanos = Math.max(context.getNowNanos(), firstSendNanos + FAILURE_DELAY_NANOS);
-                    batch.forEach(session -> scheduleRenewal(session, dueNanos));
-                });
-        // An acknowledgement is worth less the older its first send, so an unanswered renewal is replaced.
-        long timeoutNanos =
-                batch.stream().mapToLong(DefaultSession::getTtlNanos).min().orElseThrow() / 2;
-        Schedule schedule = schedules.get(batch.get(0));
-        long tryingSinceNanos = schedule == null ? firstSendNanos : schedule.tryingSinceNanos;
+    /** The call ends when the next is due, since an acknowledgement is worth less the older its first send. */
+    private void renewBatch(RenewalBatch batch, long firstSendNanos) {
+        DefaultSession first = batch.sessions.get(0);
+        long oldestDueNanos = getNextDueNanos(batch.acknowledgedSendNanos, first.getTtlNanos());
         Call.createRenewal(
                         channel,
-                        () -> createAttempt(request, tryingSinceNanos),
-                        completion,
-                        response -> extendDeadlines(batch, response.getRenewSessions(), firstSendNanos))
-                .pinToGroup(batch.get(0).getGroupId())
-                .withDeadline(firstSendNanos + timeoutNanos)
+                        () -> createAttempt(batch.request, oldestDueNanos),
+                        first.getTtlNanos(),
+                        response -> extendDeadlines(batch.sessions, response.getRenewSessions(), firstSendNanos))
+                .pinToGroup(first.getGroupId())
+                .withDeadline(getNextDueNanos(firstSendNanos, first.getTtlNanos()))
                 .start();
     }
 
-    private Request.Builder createAttempt(RenewSessionsRequest.Builder request, long tryingSinceNanos) {
-        long delayMillis = (context.getNowNanos() - tryingSinceNanos) / Durations.MILLISECOND_NANOS;
+    private Request.Builder createAttempt(RenewSessionsRequest.Builder request, long oldestDueNanos) {
+        long delayMillis = Math.max(0, context.getNowNanos() - oldestDueNanos) / Durations.MILLISECOND_NANOS;
         return Request.newBuilder()
                 .setRenewSessions(request.setDelayMillis((int) Math.min(delayMillis, Integer.MAX_VALUE)));
-    }
-
-    private void applyRenewals(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
-        for (DefaultSession session : batch) {
-            schedules.replace(session, new Schedule());
-            long dueNanos = firstSendNanos + session.getTtlNanos() / 3;
-            if (session.getShards().hasUnsentLoads()) {
-                dueNanos = Math.min(dueNanos, context.getNowNanos() + LOAD_REPORT_DELAY_NANOS);
-            }
-            scheduleRenewal(session, dueNanos);
-        }
-        extendDeadlines(batch, response, firstSendNanos);
     }
 
     /** Also for a renewal that has been replaced: it has kept its sessions, and with them their grants, alive. */
     private void extendDeadlines(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
         for (int index = 0; index < batch.size(); index++) {
             DefaultSession session = batch.get(index);
+            Schedule schedule = schedules.get(session);
             if (response.getTtlMillis(index) <= 0) {
                 session.end(LossReason.SESSION_ENDED, session.createEndedFailure());
-            } else if (schedules.containsKey(session)) {
+            } else if (schedule != null) {
+                schedule.acknowledgedSendNanos = Math.max(schedule.acknowledgedSendNanos, firstSendNanos);
                 session.extendDeadline(firstSendNanos);
-                if (session.getCoreDeadlineNanos() > context.getNowNanos()) {
+                long nowNanos = context.getNowNanos();
+                if (session.getCoreDeadlineNanos() > nowNanos) {
                     deadlineTimer.wakeAt(session.getCoreDeadlineNanos());
+                    scheduleLoadReport(session, schedule, nowNanos);
                 }
             }
+        }
+    }
+
+    private void scheduleLoadReport(DefaultSession session, Schedule schedule, long nowNanos) {
+        if (session.getShards().hasUnsentLoads()) {
+            schedule.dueNanos = Math.min(schedule.dueNanos, nowNanos + LOAD_REPORT_DELAY_NANOS);
+            deadlineTimer.wakeAt(schedule.dueNanos);
         }
     }
 }
