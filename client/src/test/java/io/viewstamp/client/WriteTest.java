@@ -241,7 +241,10 @@ class WriteTest extends ScriptedTest {
 
     @Test
     void numbersStayInsideTheWindowOfTheLowestPendingWrite() {
-        openSendWindow();
+        startPuts(20_000);
+        for (var writes = a.takeWrites(); !writes.isEmpty(); writes = a.takeWrites()) {
+            writes.forEach(write -> write.respondWithRevision(1));
+        }
         startPuts(Limits.MAX_PENDING_WRITES_PER_CLIENT + 2);
         List<Exchange> writes = a.takeWrites();
         assertThat(writes).hasSize(Limits.MAX_PENDING_WRITES_PER_CLIENT);

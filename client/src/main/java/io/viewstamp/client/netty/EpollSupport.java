@@ -7,6 +7,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 
 /** The only class that refers to the optional epoll dependency. */
 final class EpollSupport {
@@ -23,6 +24,15 @@ final class EpollSupport {
 
     static IoHandlerFactory createHandlerFactory() {
         return EpollIoHandler.newFactory();
+    }
+
+    /** The kernel probes a host whose receive window is full, so unanswered probes count too. */
+    static boolean isAcknowledged(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return false;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return info.unacked() == 0 && info.probes() == 0;
     }
 
     static Channel createChannel() {

@@ -46,6 +46,7 @@ final class NettyConnection implements Transport.Connection {
             Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
 
     private final EventLoop eventLoop;
+    private final boolean usesEpoll;
     private final Transport.Listener listener;
     private final Runnable flushTask = this::runFlushTask;
 
@@ -59,7 +60,8 @@ final class NettyConnection implements Transport.Connection {
     private boolean flushScheduled;
     private boolean closed;
 
-    NettyConnection(EventLoop eventLoop, Transport.Listener listener) {
+    NettyConnection(EventLoop eventLoop, boolean usesEpoll, Transport.Listener listener) {
+        this.usesEpoll = usesEpoll;
         this.eventLoop = eventLoop;
         this.listener = listener;
     }
@@ -111,6 +113,11 @@ final class NettyConnection implements Transport.Connection {
             flushScheduled = true;
             eventLoop.execute(flushTask);
         }
+    }
+
+    @Override
+    public boolean isAcknowledged() {
+        return usesEpoll && channel != null && EpollSupport.isAcknowledged(channel);
     }
 
     @Override

@@ -23,6 +23,7 @@ public final class NettyEnvironment implements ClientLoop, Transport {
 
     private final BootClock clock;
     private final EventLoop eventLoop;
+    private final boolean usesEpoll;
     private final ChannelFactory<Channel> channelFactory;
     private final BiConsumer<Channel, String> channelInitializer;
 
@@ -34,9 +35,8 @@ public final class NettyEnvironment implements ClientLoop, Transport {
     NettyEnvironment(@Nullable EventLoopGroup group, BiConsumer<Channel, String> channelInitializer, BootClock clock) {
         this.clock = clock;
         this.eventLoop = (group == null ? DefaultGroup.INSTANCE : group).next();
-        this.channelFactory = EPOLL_AVAILABLE && EpollSupport.isEpollLoop(eventLoop)
-                ? EpollSupport::createChannel
-                : NioSocketChannel::new;
+        this.usesEpoll = EPOLL_AVAILABLE && EpollSupport.isEpollLoop(eventLoop);
+        this.channelFactory = usesEpoll ? EpollSupport::createChannel : NioSocketChannel::new;
         this.channelInitializer = channelInitializer;
         eventLoop.execute(IoThreads::markCurrentThread);
     }
@@ -68,7 +68,7 @@ public final class NettyEnvironment implements ClientLoop, Transport {
 
     @Override
     public Connection connect(String address, Listener listener) {
-        NettyConnection connection = new NettyConnection(eventLoop, listener);
+        NettyConnection connection = new NettyConnection(eventLoop, usesEpoll, listener);
         HostAndPort target = HostAndPort.parse(address);
         // Deferred, because a connect can fail at once and listeners must not run inside this call.
         eventLoop.execute(

@@ -20,6 +20,11 @@ public interface Transport {
             send(message.toByteArray());
         }
 
+        /** Returns true if the peer's host is known to have acknowledged every byte that was sent. */
+        default boolean isAcknowledged() {
+            return false;
+        }
+
         /** Closes the connection. The client ignores later calls to the listener. */
         void close();
     }

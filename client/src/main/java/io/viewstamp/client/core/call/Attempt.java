@@ -3,7 +3,6 @@ package io.viewstamp.client.core.call;
 import io.viewstamp.client.core.connection.OpenRequest;
 import io.viewstamp.client.core.routing.Member;
 import io.viewstamp.protocol.Response;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a {@link Call}. It stays open when the call is also sent to another member, and the first result counts. */
@@ -44,13 +43,6 @@ final class Attempt extends OpenRequest {
             channel.onResponse(call, this, response, nowNanos);
             return;
         }
-        if (!response.hasFailure()) {
-            member.recordResponse(nowNanos);
-            // In an outage only the oldest call is sent, so every result of a slow member may follow its call's
-            // deadline.
-            member.clearRefusals();
-        }
-        // Otherwise a queue whose responses all miss their deadlines would never recover.
-        channel.shedLateCalls(callKind, member, nowNanos);
+        channel.onLateResponse(callKind, this, response, nowNanos);
     }
 }

@@ -1,13 +1,11 @@
 package io.viewstamp.client.core.call;
 
-import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -4,11 +4,11 @@ import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 
 import io.viewstamp.client.core.flow.CongestionWindow;
+import io.viewstamp.client.core.flow.OverloadBackoff;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.timing.ExponentialBackoff;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallQueue {
     private static final long TARGET_QUEUE_DELAY_NANOS = 50 * MILLISECOND_NANOS;
-    private static final ExponentialBackoff OVERLOAD_DELAY_NANOS =
-            new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
+
+    /** The growth of the window per result after a refusal. The next refusal wastes a window of writes, and follows eight windows of results. */
+    private static final double INCREMENT_AFTER_REFUSAL = 1.0 / 16;
 
     /** A read also waits for its read round, which a saturated link between nodes delays. That delay has a longer target. */
     private static final int READ_DELAY_DIVISOR = 5;
 
-    private final CongestionWindow window =
-            new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE, CongestionWindow.MAX_SIZE);
+    private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
+    private final OverloadBackoff backoff = new OverloadBackoff();
     private @Nullable Call head;
     private @Nullable Call tail;
 
@@ -36,8 +37,6 @@ final class CallQueue {
     private int callCount;
     private int inFlightCount;
     private int inFlightWeight;
-    private int overloadCount;
-    private long pausedUntilNanos;
 
     /** The mean time between responses; 0 unless the queue has shed a call since it last had no unsent one. */
     private long serviceIntervalNanos;
@@ -117,10 +116,10 @@ final class CallQueue {
 
     /** Also requests a wake-up for the end of the pause. */
     boolean isPaused(ClientRuntime runtime, long nowNanos) {
-        if (nowNanos < pausedUntilNanos) {
-            runtime.wakeAt(pausedUntilNanos);
+        if (nowNanos < backoff.getEndNanos()) {
+            runtime.wakeAt(backoff.getEndNanos());
         }
-        return nowNanos < pausedUntilNanos;
+        return nowNanos < backoff.getEndNanos();
     }
 
     void markSent(Call call, Attempt attempt) {
@@ -153,23 +152,20 @@ final class CallQueue {
     }
 
     void recordResult(Attempt attempt, Response response, long nowNanos) {
-        overloadCount = 0;
+        backoff.recordResult();
         long delayNanos = Durations.fromUnsignedMillis(response.getQueueDelayMillis());
         if (!response.hasWrite()) {
             delayNanos = Math.max(
                     delayNanos, Durations.fromUnsignedMillis(response.getServerDelayMillis()) / READ_DELAY_DIVISOR);
         }
-        window.recordDelay(delayNanos, attempt.sentNanos, 1, inFlightCount, nowNanos);
+        double increment = backoff.isRecent(nowNanos) ? INCREMENT_AFTER_REFUSAL : 1;
+        window.recordDelay(delayNanos, attempt.sentNanos, increment, inFlightCount, nowNanos);
     }
 
-    /** All refusals during one pause count as one. */
-    void recordOverload(ClientRuntime runtime, Failure failure, long nowNanos) {
-        if (nowNanos >= pausedUntilNanos) {
-
-            pausedUntilNanos = nowNanos
-                    + Durations.fromUnsignedMillis(failure.getRetryDelayMillis())
-                    + OVERLOAD_DELAY_NANOS.getJitteredDelay(overloadCount++, runtime.getRandom());
-            window.decreaseSize(Math.max(1, inFlightCount / 2), pausedUntilNanos);
+    void recordOverload(ClientRuntime runtime, Attempt attempt, Failure failure, long nowNanos) {
+        long retryDelayNanos = Durations.fromUnsignedMillis(failure.getRetryDelayMillis());
+        if (backoff.tryStartPause(attempt.sentNanos, retryDelayNanos, runtime.getRandom(), nowNanos)) {
+            window.decreaseSize(Math.max(1, inFlightCount / 2), backoff.getEndNanos());
         }
     }
 

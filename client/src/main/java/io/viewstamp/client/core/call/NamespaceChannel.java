@@ -1,8 +1,5 @@
 package io.viewstamp.client.core.call;
 
-import io.viewstamp.client.core.runtime.Durations;
-import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
-import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 
 import io.viewstamp.client.ClientCounter;
@@ -14,6 +11,7 @@ import io.viewstamp.client.core.routing.MemberSelector;
 import io.viewstamp.client.core.routing.RouteTracker;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -257,7 +255,11 @@ public final class NamespaceChannel {
     /** Returns true if the core may drop this channel, which then adds itself again at its next use. */
     boolean detachIfUnused() {
         boolean mustKeepClientId = calls.hadUnknownOutcome() && getGroupId() != 0;
-        if (!usedSinceSweep && !mustKeepClientId && !calls.hasQueuedCalls() && !renewals.hasRenewals() && !calls.hasEstablishedStreams()) {
+        if (!usedSinceSweep
+                && !mustKeepClientId
+                && !calls.hasQueuedCalls()
+                && !renewals.hasRenewals()
+                && !calls.hasEstablishedStreams()) {
             addedToCore = false;
             routes.setAttached(false);
         }
@@ -399,8 +401,22 @@ public final class NamespaceChannel {
         sendCalls(nowNanos);
     }
 
+    /** Handles the response to an attempt whose call has ended. */
+    void onLateResponse(Call.Kind kind, Attempt attempt, Response response, long nowNanos) {
+        if (!response.hasFailure()) {
+            attempt.member.recordResponse(nowNanos);
+            // In an outage only the oldest call is sent, so every result of a slow member may follow its call's
+            // deadline.
+            attempt.member.clearRefusals();
+        } else if (response.getFailure().getCode() == FailureCode.OVERLOADED) {
+            calls.getQueue(kind).recordOverload(runtime, attempt, response.getFailure(), nowNanos);
+        }
+        // Otherwise a queue whose responses all miss their deadlines would never recover.
+        shedLateCalls(kind, attempt.member, nowNanos);
+    }
+
     /** Called after each response of {@code member}. Streams are few, and are worth a late attempt. */
-    void shedLateCalls(Call.Kind kind, Member member, long nowNanos) {
+    private void shedLateCalls(Call.Kind kind, Member member, long nowNanos) {
         CallQueue queue = calls.getQueue(kind);
         if (queue.hasUnsentCalls() && (kind == Call.Kind.READ || kind == Call.Kind.WRITE)) {
             calls.failCalls(
@@ -452,7 +468,7 @@ public final class NamespaceChannel {
                 }
                 // No predecessor explains OUT_OF_ORDER for the first pending write, which must not retry in a loop.
                 if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
-                    queue.recordOverload(runtime, failure, nowNanos);
+                    queue.recordOverload(runtime, attempt, failure, nowNanos);
                     routes.setLastError(failure);
                 }
                 calls.scheduleRetry(call);
@@ -464,7 +480,7 @@ public final class NamespaceChannel {
             case CLIENT_EVICTED -> {
                 // The pause keeps a full client table from causing a loop of registrations.
                 queue.markNotInFlight(call);
-                calls.writes.getQueue().recordOverload(runtime, failure, nowNanos);
+                calls.writes.getQueue().recordOverload(runtime, attempt, failure, nowNanos);
                 recordServing(attempt.member, nowNanos);
                 if (call.kind == Call.Kind.WRITE && calls.writes.awaitsDecidingResponse(nowNanos)) {
                     calls.scheduleRetry(call);

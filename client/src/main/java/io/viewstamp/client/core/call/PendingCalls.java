@@ -68,10 +68,7 @@ final class PendingCalls {
     }
 
     boolean hasQueuedCalls() {
-        return !(reads.isEmpty()
-                && writes.getQueue().isEmpty()
-                && registrations.isEmpty()
-                && openingStreams.isEmpty());
+        return !(reads.isEmpty() && writes.getQueue().isEmpty() && registrations.isEmpty() && openingStreams.isEmpty());
     }
 
     boolean hasUnsentCalls() {
@@ -105,9 +102,8 @@ final class PendingCalls {
     @Nullable
     Call peekSendable(Member member, long nowNanos) {
         return selectOlder(
-                        selectOlder(
-                                peekSendableWrite(member, nowNanos), openingStreams.peekSendable(runtime, nowNanos)),
-                        exceedsIsolatedWeight(reads, nowNanos) ? null : reads.peekSendable(runtime, nowNanos));
+                selectOlder(peekSendableWrite(member, nowNanos), openingStreams.peekSendable(runtime, nowNanos)),
+                exceedsIsolatedWeight(reads, nowNanos) ? null : reads.peekSendable(runtime, nowNanos));
     }
 
     private boolean exceedsIsolatedWeight(CallQueue queue, long nowNanos) {

@@ -118,6 +118,8 @@ final class RenewalSender {
                 handleAcknowledgement(this, response, nowNanos);
             } else if (isAwaited) {
                 handleFailure(this, response.getFailure(), nowNanos);
+            } else {
+                routes.offerRoute(response.getFailure().getRoute(), member.connection);
             }
         }
     }

@@ -91,6 +91,9 @@ public final class NodeConnection {
     private final TransferProgress transfers = new TransferProgress();
     private final SendScheduler scheduler;
 
+    /** 0 until it is drawn. */
+    private long rank;
+
     /** Separate from the client's timer, so that a prompt response can cancel it. See journal/decisions/client-policy.md. */
     private final DeadlineTimer responseTimer;
 
@@ -152,6 +155,12 @@ public final class NodeConnection {
         return address;
     }
 
+    /** Returns a random number by which a spread client orders the nodes, so that its namespaces prefer the same ones. */
+    public long getRank() {
+        rank = rank == 0 ? runtime.getRandom().nextLong() : rank;
+        return rank;
+    }
+
     public SendScheduler getScheduler() {
         return scheduler;
     }
@@ -203,6 +212,11 @@ public final class NodeConnection {
     /** True if the node has been suspected for so long that its streams should move too. */
     public boolean isUnresponsive() {
         return unresponsive;
+    }
+
+    /** True if the connection is ready and not unresponsive, or its host has accepted it and the handshake is not overdue. */
+    public boolean isResponsive(long nowNanos) {
+        return ready ? !unresponsive : accepted && isConnecting(nowNanos);
     }
 
     /** True if the node still serves, but has asked its clients to leave. */
@@ -405,7 +419,7 @@ public final class NodeConnection {
             probeStartNanos = Math.max(probeStartNanos, nowNanos - timeoutNanos);
         }
         long suspicionNanos = Math.max(probeStartNanos + timeoutNanos, getTransferDeadlineNanos());
-        if (isDue(suspicionNanos + getFailureTimeoutNanos(), nowNanos)) {
+        if (isDue(suspicionNanos + getFailureTimeoutNanos(), nowNanos) && !waitsForNode(suspicionNanos, nowNanos)) {
             timeoutCount += ready ? 1 : 0;
             failUnavailable(ready ? "no response to ping" : "no response to the handshake");
         } else if (isDue(suspicionNanos, nowNanos)) {
@@ -414,6 +428,17 @@ public final class NodeConnection {
             }
             setSuspicion(true, isDue(suspicionNanos + UNRESPONSIVE_NANOS, nowNanos));
         }
+    }
+
+    /**
+     * If the host has acknowledged the ping, the connection works, and a new one would only add a handshake to the backlog of a paused
+     * node. The wait is bounded, since a proxy acknowledges too.
+     */
+    private boolean waitsForNode(long suspicionNanos, long nowNanos) {
+        return ready
+                && connection != null
+                && connection.isAcknowledged()
+                && !isDue(suspicionNanos + FAILURE_TIMEOUT_NANOS.maxDelay(), nowNanos);
     }
 
     /** A proxy closes the connection to a dead node at once. An overloaded node closes it when later ones displace it. */

@@ -6,26 +6,27 @@ import io.viewstamp.protocol.Limits;
 
 /**
  * Keeps the delay in one queue near a target, by limiting the requests in flight. A longer delay shrinks the window once
- * per round trip. It grows with each response that has met no queue, and with time, but not beyond twice a size that was used without delay.
+ * per round trip. It grows with each response that has met no queue, and with time, but not beyond twice a size that was used within the target.
  */
 public final class CongestionWindow {
     /** So few small requests fit one packet and one system call, and holding them back saves neither. */
     public static final int BATCH_SIZE = 16;
 
-    public static final int MAX_SIZE = 4 * Limits.MAX_PENDING_WRITES_PER_CLIENT;
+    /** What a burst may queue before the first response shows the capacity. */
+    static final int INITIAL_SIZE = 128;
+
+    private static final int MAX_SIZE = 4 * Limits.MAX_PENDING_WRITES_PER_CLIENT;
     private static final double GROWTH_TIME_NANOS = 2.5 * SECOND_NANOS;
     private static final int PROMPT_DELAY_DIVISOR = 5;
 
     private final long targetDelayNanos;
     private final int minSize;
-    private double size;
-    private int sizeLimit;
+    private double size = INITIAL_SIZE;
+    private int sizeLimit = INITIAL_SIZE;
     private long lastUpdateNanos;
     private long lastDecreaseNanos;
 
-    public CongestionWindow(long targetDelayNanos, int minSize, int initialSize) {
-        this.size = initialSize;
-        this.sizeLimit = initialSize;
+    public CongestionWindow(long targetDelayNanos, int minSize) {
         this.targetDelayNanos = targetDelayNanos;
         this.minSize = minSize;
     }
@@ -38,12 +39,12 @@ public final class CongestionWindow {
         return size;
     }
 
-    /** Records the response to a request that held {@code weight} of {@code inFlightCount}. */
-    public void recordDelay(long delayNanos, long sentNanos, int weight, int inFlightCount, long nowNanos) {
-        if (delayNanos < targetDelayNanos / PROMPT_DELAY_DIVISOR) {
+    /** Records a response, which adds {@code increment} to the size if it has met no queue. */
+    public void recordDelay(long delayNanos, long sentNanos, double increment, int inFlightCount, long nowNanos) {
+        if (delayNanos <= targetDelayNanos) {
             sizeLimit = Math.min(MAX_SIZE, Math.max(sizeLimit, 2 * inFlightCount));
-            size = Math.min(sizeLimit, size + weight);
-        } else if (delayNanos > targetDelayNanos && sentNanos >= lastDecreaseNanos) {
+            size = delayNanos < targetDelayNanos / PROMPT_DELAY_DIVISOR ? Math.min(sizeLimit, size + increment) : size;
+        } else if (sentNanos >= lastDecreaseNanos) {
             // A window that is hardly used takes three steps to fall below a batch, so one lost packet delays no call.
             double usedSize = Math.min(getSize(nowNanos), inFlightCount);
             double halvedSize = Math.min(size / 2, 2 * BATCH_SIZE);

@@ -23,11 +23,8 @@ public final class SendScheduler {
 
     private static final int BYTES_PER_WEIGHT = 2048;
 
-    /** What a burst may queue in the network before the first response shows the link's capacity. */
-    private static final int INITIAL_WEIGHT = 128;
-
     private final ClientRuntime runtime;
-    private final CongestionWindow window = new CongestionWindow(TARGET_DELAY_NANOS, 1, INITIAL_WEIGHT);
+    private final CongestionWindow window = new CongestionWindow(TARGET_DELAY_NANOS, 1);
     private final Set<Runnable> waitingSenders = new LinkedHashSet<>();
     private @Nullable Runnable currentSender;
     private int inFlightWeight;
@@ -59,7 +56,7 @@ public final class SendScheduler {
 
     /** False while the window is at least as large as at the start. Requests that fill it may then just be waiting in the node. */
     public boolean isCongested(long nowNanos) {
-        return window.getSize(nowNanos) < INITIAL_WEIGHT;
+        return window.getSize(nowNanos) < CongestionWindow.INITIAL_SIZE;
     }
 
     private void startBatch(long nowNanos) {

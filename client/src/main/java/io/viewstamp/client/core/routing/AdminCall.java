@@ -16,7 +16,7 @@ public final class AdminCall extends AnyNodeCall {
     private boolean requiresJoinedNode;
 
     public AdminCall(AnyNodeCalls calls, AdminRequest request, long deadlineNanos, Completion completion) {
-        super(calls, deadlineNanos, true, completion);
+        super(calls, deadlineNanos, completion);
         this.request = request.toBuilder();
         this.request.setReturnsBinding(true);
         if (request.getRequestToken() == 0) {

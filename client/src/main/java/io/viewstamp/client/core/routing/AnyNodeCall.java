@@ -33,7 +33,6 @@ abstract class AnyNodeCall {
     final ClientRuntime runtime;
     final long deadlineNanos;
     private final AnyNodeCalls calls;
-    private final boolean connectedFirst;
     private final Completion completion;
     private final Map<OpenRequest, NodeConnection> lateAttempts = new LinkedHashMap<>();
     private List<String> addresses = List.of();
@@ -51,11 +50,10 @@ abstract class AnyNodeCall {
     private @Nullable Failure lastError;
     private @Nullable Failure lastRefusal;
 
-    AnyNodeCall(AnyNodeCalls calls, long deadlineNanos, boolean connectedFirst, Completion completion) {
+    AnyNodeCall(AnyNodeCalls calls, long deadlineNanos, Completion completion) {
         this.calls = calls;
         this.runtime = calls.runtime;
         this.deadlineNanos = deadlineNanos;
-        this.connectedFirst = connectedFirst;
         this.completion = completion;
     }
 
@@ -66,12 +64,22 @@ abstract class AnyNodeCall {
 
     abstract boolean changesState();
 
+    /** True if the call fails once it has tried each of its nodes. */
+    boolean isSinglePass() {
+        return false;
+    }
+
     /** Handles a response that is not a temporary failure: calls {@link #succeed}, {@link #fail} or {@link #retry}. */
     abstract void handleResponse(Response response, long nowNanos);
 
     /** Starts the call; sends nothing and completes nothing before the next timer. */
     public final void start() {
-        addresses = calls.listCandidateAddresses(connectedFirst);
+        start(calls.listCandidateAddresses(true));
+    }
+
+    /** As {@link #start()}, with only these nodes. */
+    final void start(List<String> candidateAddresses) {
+        addresses = candidateAddresses;
         calls.addCall(this);
         runtime.wakeAt(0);
     }
@@ -149,6 +157,9 @@ abstract class AnyNodeCall {
         if (nowNanos >= nextAttemptNanos && connection != null && connection.isConnecting(nowNanos)) {
             // A handshake with each further node would multiply the load that delays this one.
             nextAttemptNanos = connection.getOverdueNanos(nowNanos);
+        } else if (nowNanos >= nextAttemptNanos && attemptCount >= addresses.size() && isSinglePass()) {
+            fail(getProblem());
+            return;
         } else if (nowNanos >= nextAttemptNanos) {
             if (connection != null) {
                 timeoutCount++;

@@ -14,6 +14,8 @@ import java.util.function.Consumer;
 
 /** The running calls that any node can answer, and the nodes that they may ask. */
 public final class AnyNodeCalls {
+    private static final int MAX_REFRESH_ADDRESS_COUNT = 3;
+
     final ClientRuntime runtime;
     final ConnectionPool connections;
     private final Consumer<Set<String>> memberAddressCollector;
@@ -44,6 +46,23 @@ public final class AnyNodeCalls {
 
     void removeCall(AnyNodeCall call) {
         calls.remove(call);
+    }
+
+    /**
+     * Returns the few nodes to ask for a newer route. All clients do that during an outage, so with {@code preferConnected} it costs no
+     * handshake while a connection works, and waits for one that is being opened.
+     */
+    List<String> listRefreshAddresses(boolean preferConnected) {
+        long nowNanos = runtime.getNowNanos();
+        List<String> candidates = listCandidateAddresses(false);
+        List<String> connected = candidates.stream()
+                .filter(address -> {
+                    NodeConnection connection = connections.findConnection(address);
+                    return preferConnected && connection != null && connection.isResponsive(nowNanos);
+                })
+                .toList();
+        return (connected.isEmpty() ? candidates : connected)
+                .stream().limit(MAX_REFRESH_ADDRESS_COUNT).toList();
     }
 
     /** Returns the endpoints and all known members in random order, with suspected nodes last. */

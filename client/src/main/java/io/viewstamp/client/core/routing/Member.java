@@ -87,6 +87,15 @@ public final class Member {
         return connection.isReady() && !connection.isStopping() && isHealthy(nowNanos);
     }
 
+    /** True if it is connected, and at worst slow. */
+    boolean isWorking(long nowNanos) {
+        return connection.isReady()
+                && !connection.isUnresponsive()
+                && !connection.isStopping()
+                && !isSick
+                && !isRefusing(nowNanos);
+    }
+
     boolean isRefusing(long nowNanos) {
         return nowNanos < refusingUntilNanos;
     }

@@ -1,7 +1,5 @@
 package io.viewstamp.client.core.routing;
 
-import java.util.function.ToIntFunction;
-import java.util.function.Predicate;
 import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.runtime.Durations.NEVER;
 import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
@@ -9,9 +7,11 @@ import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 import io.viewstamp.client.core.connection.ConnectionPool;
 import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.ClientRuntime;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * While the primary is late, refuses or is not connected yet, calls go to another member, over an open connection if
  * there is one.
  *
- * <p>A group with many clients asks them to <em>spread</em>. Each then prefers the members in its own random order, which no view
+ * <p>A group with many clients asks them to <em>spread</em>. Each then prefers the members in its own random order of the nodes, which no view
  * changes, so a failure moves only a part of the clients. An overloaded member loses its rank. See journal/decisions/client-policy.md.
  */
 public final class MemberSelector {
@@ -42,6 +42,15 @@ public final class MemberSelector {
     /** A member is slow for this long after it has received the clients of a failed one. Their handshakes with a third would prolong that. */
     private static final long SETTLING_NANOS = SECOND_NANOS;
 
+    /** Bounds the delay between two handshakes in an outage, which is half of the outage so far. */
+    private static final long MAX_OUTAGE_DIAL_DELAY_NANOS = 4 * SECOND_NANOS;
+
+    /** So many late members without a result between them are no longer explained by slowness. */
+    private static final int FAILED_LATE_COUNT = 2;
+
+    /** A connection that a failure has required stays this long, so that a recurring failure causes one handshake. */
+    private static final long RETENTION_NANOS = 60 * SECOND_NANOS;
+
     private final ClientRuntime runtime;
     private final ConnectionPool connections;
     private final SlowMemberTimer slowMemberTimer;
@@ -55,6 +64,8 @@ public final class MemberSelector {
     private @Nullable Member formerPrimary;
     private @Nullable Member selectedMember;
     private long settledNanos;
+    private long outageStartNanos = NEVER;
+    private long outageDialNanos;
     private boolean spreading;
     private boolean served;
     private long preferredDialNanos;
@@ -117,14 +128,11 @@ public final class MemberSelector {
             candidates = members;
             return;
         }
-        List<Member> shuffled = new ArrayList<>(candidates);
-        shuffled.retainAll(members);
-        for (Member member : members) {
-            if (!shuffled.contains(member)) {
-                shuffled.add(runtime.getRandom().nextInt(shuffled.size() + 1), member);
-            }
+        if (candidates.size() != members.size() || !candidates.containsAll(members)) {
+            candidates = members.stream()
+                    .sorted(Comparator.comparingLong(member -> member.connection.getRank()))
+                    .toList();
         }
-        candidates = shuffled;
     }
 
     void setAddresses(List<String> addresses) {
@@ -177,6 +185,8 @@ public final class MemberSelector {
         for (Member member : members) {
             if (member.connection == connection && member.pollDisconnected()) {
                 settledNanos = nowNanos + SETTLING_NANOS;
+            } else if (member.connection == connection && connection.isReady() && outageStartNanos != NEVER) {
+                outageDialNanos = nowNanos + Math.min(MAX_OUTAGE_DIAL_DELAY_NANOS, (nowNanos - outageStartNanos) / 2);
             }
         }
         if (!candidates.isEmpty() && candidates.get(0).connection == connection) {
@@ -205,9 +215,16 @@ public final class MemberSelector {
         }
     }
 
-    public void recordServing(Member member) {
+    /** True if a member has served, and since then a call has found no healthy one with a connection. */
+    boolean isInOutage() {
+        return served && outageStartNanos != NEVER;
+    }
+
+    void recordServing(Member member) {
         member.clearRefusals();
         served = true;
+        outageStartNanos = NEVER;
+        outageDialNanos = 0;
         formerPrimary = member == formerPrimary ? null : formerPrimary;
         lateCount = 0;
     }
@@ -222,6 +239,11 @@ public final class MemberSelector {
         return false;
     }
 
+    /** Returns true if a connected member is at worst slow, so that neither a further member nor a newer route would help. */
+    boolean hasWorkingMember(long nowNanos) {
+        return lateCount < FAILED_LATE_COUNT && members.stream().anyMatch(member -> member.isWorking(nowNanos));
+    }
+
     /** Returns true if a healthy member that is not stopping has a ready connection. */
     public boolean hasConnectedMember(long nowNanos) {
         return members.stream().anyMatch(member -> member.isUsable(nowNanos));
@@ -234,7 +256,7 @@ public final class MemberSelector {
         } else if (hasConnectedMember(nowNanos)) {
             return true;
         }
-        dialOneConnection(candidates.stream().map(member -> member.connection).toList(), nowNanos);
+        dialOneMember(candidates, nowNanos);
         return false;
     }
 
@@ -275,27 +297,46 @@ public final class MemberSelector {
             if (!member.isHealthy(nowNanos) || (member.connection.isStopping() && hasConnectedMember(nowNanos))) {
                 continue;
             }
-            if (member.connection.isReady() && (unconnected != candidates.get(0) || served)) {
+            if (!member.connection.isReady()) {
+                unconnected = unconnected == null ? member : unconnected;
+            } else if (unconnected == candidates.get(0) && !served && outageDialNanos <= nowNanos) {
+                unconnected.connection.ensureConnected(nowNanos);
+                return null;
+            } else {
                 if (index > 0) {
                     dialPreferredIfDue(nowNanos);
                 }
-                if (member != selectedMember) {
-                    settledNanos = index > 0 ? nowNanos + SETTLING_NANOS : 0;
-                    selectedMember = member;
-                }
+                selectedMember = member;
                 return member;
             }
-            unconnected = unconnected == null ? member : unconnected;
         }
-        if (isSettling(nowNanos)) {
-            runtime.wakeAt(settledNanos);
+        outageStartNanos = Math.min(outageStartNanos, nowNanos);
+        long dialNanos = getDialNanos(nowNanos);
+        if (nowNanos < dialNanos) {
+            runtime.wakeAt(dialNanos);
         } else if (unconnected != null) {
+            unconnected.connection.keepOpenUntil(served ? nowNanos + RETENTION_NANOS : 0);
             unconnected.connection.ensureConnected(nowNanos);
             return null;
         } else {
-            dialUnhealthyMember(nowNanos);
+            dialOneMember(members, nowNanos);
         }
         return selectUnhealthyMember(nowNanos);
+    }
+
+    /**
+     * Returns when a further member may be dialed while no connected one is healthy. Slowness justifies a second connection, but no
+     * third. After a restart of all nodes each member refuses at first, and all clients are here together.
+     */
+    private long getDialNanos(long nowNanos) {
+        long connectedCount =
+                members.stream().filter(member -> member.connection.isReady()).count();
+        if (connectedCount == 0) {
+            return 0;
+        } else if (!hasWorkingMember(nowNanos)) {
+            return outageDialNanos;
+        }
+        return connectedCount == 1 ? Math.max(settledNanos, outageDialNanos) : NEVER;
     }
 
     /** Returns the member with a ready connection and the least penalty, or null if each is {@link #EXCLUDED}. */
@@ -313,12 +354,15 @@ public final class MemberSelector {
         return selected;
     }
 
-    /** Connects to a further member, unless one other than {@code busy} is usable. */
+    /** Connects to a further member, unless one other than {@code busy} works and answers pings. */
     public void ensureSecondConnection(Member busy, long nowNanos) {
         List<Member> others =
                 candidates.stream().filter(member -> member != busy).toList();
-        if (others.stream().noneMatch(member -> member.isUsable(nowNanos))) {
-            dialOneConnection(others.stream().map(member -> member.connection).toList(), nowNanos);
+        if (nowNanos < outageDialNanos) {
+            runtime.wakeAt(outageDialNanos);
+        } else if (others.stream()
+                .noneMatch(member -> member.isWorking(nowNanos) && !member.connection.isSuspected())) {
+            dialOneMember(others, nowNanos);
         }
     }
 
@@ -342,26 +386,24 @@ public final class MemberSelector {
         return null;
     }
 
-    private boolean isSettling(long nowNanos) {
-        return nowNanos < settledNanos
-                && selectedMember != null
-                && selectedMember.connection.isReady()
-                && !selectedMember.isRefusing(nowNanos)
-                && members.contains(selectedMember);
+    private static void dialOneMember(List<Member> choices, long nowNanos) {
+        NodeConnection dialed = dialOneConnection(
+                choices.stream().map(member -> member.connection).toList(), nowNanos);
+        if (dialed != null) {
+            dialed.keepOpenUntil(nowNanos + RETENTION_NANOS);
+        }
     }
 
     /** One handshake at a time, because all clients are here together after a restart of the whole cluster. */
-    private void dialUnhealthyMember(long nowNanos) {
-        dialOneConnection(members.stream().map(member -> member.connection).toList(), nowNanos);
-    }
-
-    private static void dialOneConnection(List<NodeConnection> choices, long nowNanos) {
-        if (choices.stream().noneMatch(connection -> connection.isConnecting(nowNanos))) {
-            choices.stream()
-                    .filter(NodeConnection::isInactive)
-                    .min(Comparator.comparingLong(NodeConnection::getReconnectNanos))
-                    .ifPresent(connection -> connection.ensureConnected(nowNanos));
+    private static @Nullable NodeConnection dialOneConnection(List<NodeConnection> choices, long nowNanos) {
+        if (choices.stream().anyMatch(connection -> connection.isConnecting(nowNanos))) {
+            return null;
         }
+        Optional<NodeConnection> dialed = choices.stream()
+                .filter(NodeConnection::isInactive)
+                .min(Comparator.comparingLong(NodeConnection::getReconnectNanos));
+        dialed.ifPresent(connection -> connection.ensureConnected(nowNanos));
+        return dialed.orElse(null);
     }
 
     private @Nullable Member selectUnhealthyMember(long nowNanos) {

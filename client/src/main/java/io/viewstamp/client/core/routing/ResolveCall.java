@@ -22,6 +22,10 @@ final class ResolveCall extends AnyNodeCall {
     private final String namespace;
     private final long retiredGroupId;
     private final long knownGroupId;
+
+    /** True if a route is known, so that no call depends on this one alone. */
+    private final boolean isRefresh;
+
     private int denialCount;
 
     ResolveCall(
@@ -29,10 +33,11 @@ final class ResolveCall extends AnyNodeCall {
             String namespace,
             long retiredGroupId,
             long knownGroupId,
-            boolean connectedFirst,
+            boolean isRefresh,
             Completion completion) {
-        super(calls, calls.runtime.getNowNanos() + TIMEOUT_NANOS, connectedFirst, completion);
+        super(calls, calls.runtime.getNowNanos() + TIMEOUT_NANOS, completion);
         this.namespace = namespace;
+        this.isRefresh = isRefresh;
         this.retiredGroupId = retiredGroupId;
         this.knownGroupId = knownGroupId;
     }
@@ -54,6 +59,11 @@ final class ResolveCall extends AnyNodeCall {
     @Override
     boolean changesState() {
         return false;
+    }
+
+    @Override
+    boolean isSinglePass() {
+        return isRefresh;
     }
 
     @Override

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** The latest known route of one namespace. Routes come from look-ups, from refusals and from the notices of members. */
 public final class RouteTracker {
     private static final ExponentialBackoff RESOLVE_DELAY_NANOS =
-            new ExponentialBackoff(500 * MILLISECOND_NANOS, 2 * SECOND_NANOS);
+            new ExponentialBackoff(500 * MILLISECOND_NANOS, 4 * SECOND_NANOS);
+
+    /** Of so many look-ups in an outage, one ignores the connected nodes, which may all be cut off from the namespace's present group. */
+    private static final int RESOLVE_CYCLE_LENGTH = 4;
 
     /** The calls of the namespace. */
     public interface Listener {
@@ -59,6 +62,10 @@ public final class RouteTracker {
     private int viewCount;
     private long nextResolveNanos = NEVER;
     private int resolveCount;
+
+    /** The look-ups since a member has last served or become connected. */
+    private int refreshCount;
+
     private @Nullable Failure lastError;
 
     public RouteTracker(
@@ -119,7 +126,7 @@ public final class RouteTracker {
             startResolve();
             return null;
         }
-        if (!selector.hasHealthyMember(nowNanos)) {
+        if (!selector.hasHealthyMember(nowNanos) && !selector.hasWorkingMember(nowNanos)) {
             if (nowNanos >= nextResolveNanos) {
                 startResolve();
                 nextResolveNanos = NEVER;
@@ -134,10 +141,14 @@ public final class RouteTracker {
 
     /** Notes a response that only a serving member gives. */
     public void recordServing(Member member, long nowNanos) {
+        if (selector.isInOutage()) {
+            standby.postponeAfterFailure(nowNanos);
+        }
         selector.recordServing(member);
         selector.leaveSlowMember(member, nowNanos);
         nextResolveNanos = NEVER;
         resolveCount = 0;
+        refreshCount = 0;
         lastError = null;
         cancelResolve();
         checkStandby(nowNanos);
@@ -166,6 +177,10 @@ public final class RouteTracker {
     public void onConnectionChanged(NodeConnection connection, long nowNanos) {
         standby.onConnectionChanged(connection, getGroupId(), nowNanos);
         selector.onConnectionChanged(connection, nowNanos);
+        if (connection.isReady()
+                && selector.getMembers().stream().anyMatch(member -> member.connection == connection)) {
+            refreshCount = 0;
+        }
     }
 
     /** Adopts {@code offered} if it is newer than the known route. {@code sender} is null unless a member has sent it. */
@@ -326,9 +341,11 @@ public final class RouteTracker {
                     }
                     listener.onMembersChanged();
                 });
-        // With a route, the connected nodes are the members that do not work.
-        resolveCall = new ResolveCall(anyNodeCalls, namespace, retiredGroupId, knownGroupId, route == null, completion);
-        resolveCall.start();
+        List<String> addresses = route == null
+                ? anyNodeCalls.listCandidateAddresses(true)
+                : anyNodeCalls.listRefreshAddresses(++refreshCount % RESOLVE_CYCLE_LENGTH != 0);
+        resolveCall = new ResolveCall(anyNodeCalls, namespace, retiredGroupId, knownGroupId, route != null, completion);
+        resolveCall.start(addresses);
     }
 
     private void cancelResolve() {

@@ -24,6 +24,9 @@ final class StandbyConnection {
     /** For a client that waits for grants. It leaves a deposed primary only once another member reports the new view. */
     private static final long MAX_URGENT_DELAY_NANOS = SECOND_NANOS;
 
+    /** The same after a failure, when all clients of the failed node connect. */
+    private static final long MAX_URGENT_FAILURE_DELAY_NANOS = 4 * SECOND_NANOS;
+
     /** After a failed attempt to connect. The next attempt prefers a member that is not suspected. */
     private static final long RETRY_DELAY_NANOS = 3 * SECOND_NANOS;
 
@@ -50,14 +53,22 @@ final class StandbyConnection {
         nextCheckNanos = isUrgent ? drawUrgentCheckNanos(nowNanos) : drawCheckNanos(nowNanos);
     }
 
-    /** All clients of the failed node call this together, so it always takes the long delay. */
     void restartAfterFailure(long nowNanos) {
         connection = null;
-        nextCheckNanos = drawCheckNanos(nowNanos);
-        failureDelayEndNanos = nextCheckNanos;
+        nextCheckNanos = 0;
+        postponeAfterFailure(nowNanos);
     }
 
-    /** Shortens each delay that does not follow a failure. */
+    /** All clients of a failed node, or of a group that serves again, call this together, so the delay spreads their handshakes. */
+    void postponeAfterFailure(long nowNanos) {
+        if (connection == null) {
+            failureDelayEndNanos =
+                    nowNanos + runtime.getRandom().nextLong(SECOND_NANOS, MAX_URGENT_FAILURE_DELAY_NANOS);
+            nextCheckNanos = Math.max(nextCheckNanos, isUrgent ? failureDelayEndNanos : drawCheckNanos(nowNanos));
+        }
+    }
+
+    /** Shortens each delay. */
     void markUrgent(long nowNanos) {
         if (!isUrgent) {
             isUrgent = true;

@@ -1,6 +1,5 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.core.runtime.RenewalGrid;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
@@ -10,6 +9,7 @@ import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.core.runtime.RenewalGrid;
 import io.viewstamp.client.internal.concurrent.ClientFuture;
 import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.internal.request.DefaultRawNamespace;
