@@ -51,7 +51,7 @@ public final class RoundTripEstimator {
     private void recordJitter(long sampleNanos, long nowNanos) {
         jitterNanos = getJitterNanos(nowNanos) * JITTER_DECAY_PER_SAMPLE;
         if (sampleNanos > jitterNanos && sampleNanos <= MAX_JITTER_NANOS) {
-            jitterNanos = Math.min(sampleNanos, Math.max(MIN_TIMEOUT_NANOS, 1.5 * jitterNanos));
+            jitterNanos = Math.min((double) sampleNanos, Math.max(MIN_TIMEOUT_NANOS, 1.5 * jitterNanos));
         }
     }
 

@@ -100,6 +100,10 @@ public final class Member {
         return nowNanos < refusingUntilNanos;
     }
 
+    boolean isRefusingRepeatedly(long nowNanos) {
+        return refusalCount >= OUTAGE_REFUSAL_COUNT && isRefusing(nowNanos);
+    }
+
     /**
      * Returns true if the member has just refused repeatedly, and a call is finding out if it still does. Then requests a
      * wake-up for the end of that condition.

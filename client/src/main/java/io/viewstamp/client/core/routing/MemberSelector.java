@@ -239,9 +239,11 @@ public final class MemberSelector {
         return false;
     }
 
-    /** Returns true if a connected member is at worst slow, so that neither a further member nor a newer route would help. */
-    boolean hasWorkingMember(long nowNanos) {
-        return lateCount < FAILED_LATE_COUNT && members.stream().anyMatch(member -> member.isWorking(nowNanos));
+    /** Returns true if a member works and none refuses repeatedly. Then neither a further member nor a newer route would help. */
+    boolean isMerelySlow(long nowNanos) {
+        return lateCount < FAILED_LATE_COUNT
+                && members.stream().noneMatch(member -> member.isRefusingRepeatedly(nowNanos))
+                && members.stream().anyMatch(member -> member.isWorking(nowNanos));
     }
 
     /** Returns true if a healthy member that is not stopping has a ready connection. */
@@ -333,7 +335,7 @@ public final class MemberSelector {
                 members.stream().filter(member -> member.connection.isReady()).count();
         if (connectedCount == 0) {
             return 0;
-        } else if (!hasWorkingMember(nowNanos)) {
+        } else if (!isMerelySlow(nowNanos)) {
             return outageDialNanos;
         }
         return connectedCount == 1 ? Math.max(settledNanos, outageDialNanos) : NEVER;

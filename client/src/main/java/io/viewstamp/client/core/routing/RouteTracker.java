@@ -126,7 +126,7 @@ public final class RouteTracker {
             startResolve();
             return null;
         }
-        if (!selector.hasHealthyMember(nowNanos) && !selector.hasWorkingMember(nowNanos)) {
+        if (!selector.hasHealthyMember(nowNanos) && !selector.isMerelySlow(nowNanos)) {
             if (nowNanos >= nextResolveNanos) {
                 startResolve();
                 nextResolveNanos = NEVER;
