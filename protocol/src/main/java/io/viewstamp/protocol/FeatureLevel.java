@@ -162,6 +162,9 @@ public final class FeatureLevel {
     /** A node accepts peer connections with the purpose RENEWAL. */
     public static final int RENEWAL_CONNECTIONS = 5;
 
+    /** Both nodes may send on a peer connection with the purpose REPLICATION. */
+    public static final int DUPLEX_CONNECTIONS = 5;
+
     /** A renewal summary lists the gaps in its record, instead of subtracting them from the ages. */
     public static final int SERVING_GAPS = 5;
 

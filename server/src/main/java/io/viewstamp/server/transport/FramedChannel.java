@@ -122,7 +122,7 @@ public final class FramedChannel implements ConnectionHandler {
     void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;
-            loop.requestFlush(this, listener instanceof PeerLink);
+            loop.requestFlush(this, listener instanceof PeerChannel);
         }
     }
 

@@ -225,7 +225,7 @@ final class InboundHandshake implements ChannelListener {
                     .setDisk(transport.getIdentities().getOwnDisk())
                     .setAdvertisedAddress(transport.getSettings().advertisedAddress())
                     .build());
-            transport.getConnections(target).addInbound(channel, hello);
+            PeerChannel accepted = transport.getConnections(target).addInbound(channel, hello);
             transport.addAddressIfAbsent(peer.getNodeName(), peer.getAdvertisedAddress());
             TransportListener listener = transport.getListener();
             if (control) {
@@ -233,8 +233,9 @@ final class InboundHandshake implements ChannelListener {
                 transport.retryConnections(peer.getNodeName());
                 return;
             }
+            boolean hasSwitched = accepted.offerToLink();
             transport.getConnections(target).retryNow(peer.getNodeName());
-            if (peer.getPurpose() == Purpose.RENEWAL) {
+            if (hasSwitched || peer.getPurpose() == Purpose.RENEWAL) {
                 return;
             }
             for (Loop loop : peer.getLoopCount() == replicaLoops.size() ? List.of(target) : replicaLoops) {

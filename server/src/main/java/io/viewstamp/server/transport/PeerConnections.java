@@ -5,12 +5,15 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.Message;
 import io.viewstamp.replication.Message.RecordNotes;
 import io.viewstamp.replication.Message.RecordNotesOk;
 import io.viewstamp.replication.MessageCodec;
+import io.viewstamp.server.transport.PeerChannel.Direction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -37,7 +40,7 @@ final class PeerConnections {
     private final Map<String, PeerLink> links = new LinkedHashMap<>();
     private final Map<String, PeerLink> stateTransferLinks = new LinkedHashMap<>();
     private final Map<String, PeerLink> renewalLinks = new LinkedHashMap<>();
-    private final List<InboundPeer> inboundPeers = new ArrayList<>();
+    private final List<PeerChannel> channels = new ArrayList<>();
     private final ByteBuf encodeBuffer = Unpooled.buffer(ENCODE_BUFFER_BYTES);
     private final ByteBufOutputStream encodeOutput = new ByteBufOutputStream(encodeBuffer);
     private final LinkProber prober;
@@ -103,11 +106,42 @@ final class PeerConnections {
                 : getLink(node, Purpose.REPLICATION);
     }
 
-    void addInbound(FramedChannel channel, Hello hello) {
-        InboundPeer inbound = new InboundPeer(transport, channel, hello);
-        channel.setListener(inbound);
-        inboundPeers.add(inbound);
+    /** A duplex connection joins two loops with the same groups, so it needs equal loop counts. */
+    PeerChannel addInbound(FramedChannel channel, Hello hello) {
+        PeerHello peer = hello.getPeer();
+        boolean isDuplex = supportsDuplex(peer.getPurpose(), hello.getFeatureLevel())
+                && peer.getLoopCount() == transport.getReplicaLoops().size();
+        return addChannel(new PeerChannel(
+                transport,
+                channel,
+                peer.getNodeName(),
+                peer.getAdvertisedAddress(),
+                peer.getPurpose(),
+                isDuplex ? Direction.DUPLEX : Direction.INBOUND,
+                hello.getFeatureLevel()));
+    }
+
+    /** The accepting node decides whether it sends on the connection. */
+    PeerChannel addOutbound(FramedChannel channel, String address, Purpose purpose, HelloReply reply) {
+        return addChannel(new PeerChannel(
+                transport,
+                channel,
+                reply.getNodeName(),
+                address,
+                purpose,
+                supportsDuplex(purpose, reply.getFeatureLevel()) ? Direction.DUPLEX : Direction.OUTBOUND,
+                reply.getFeatureLevel()));
+    }
+
+    private boolean supportsDuplex(Purpose purpose, int peerLevel) {
+        return purpose == Purpose.REPLICATION
+                && Math.min(transport.getSettings().featureLevel(), peerLevel) >= FeatureLevel.DUPLEX_CONNECTIONS;
+    }
+
+    private PeerChannel addChannel(PeerChannel channel) {
+        channels.add(channel);
         scheduleSweep();
+        return channel;
     }
 
     void sendReplicationMessage(String node, long groupId, Envelope envelope) {
@@ -143,7 +177,7 @@ final class PeerConnections {
         encodeBuffer
                 .clear()
                 .writeLong(groupId)
-                .writeByte(InboundPeer.SERVING_MESSAGE_MARKER)
+                .writeByte(PeerChannel.SERVING_MESSAGE_MARKER)
                 .writeBytes(message.toByteArray());
         if (message.getForwardedRequest().hasRenewSessions()
                 || message.getResponse().hasRenewSessions()) {
@@ -193,7 +227,7 @@ final class PeerConnections {
 
     private void sweep() {
         sweepScheduled = false;
-        inboundPeers.removeIf(inbound -> !inbound.sweep());
+        channels.removeIf(channel -> !channel.sweep());
         links.entrySet().removeIf(entry -> {
             boolean closed = !entry.getValue().sweep();
             if (closed) {
@@ -206,7 +240,7 @@ final class PeerConnections {
         if (encodeBuffer.capacity() > ENCODE_BUFFER_BYTES) {
             encodeBuffer.clear().capacity(ENCODE_BUFFER_BYTES);
         }
-        if (!inboundPeers.isEmpty() || !links.isEmpty() || !stateTransferLinks.isEmpty() || !renewalLinks.isEmpty()) {
+        if (!channels.isEmpty() || !links.isEmpty() || !stateTransferLinks.isEmpty() || !renewalLinks.isEmpty()) {
             scheduleSweep();
         }
     }

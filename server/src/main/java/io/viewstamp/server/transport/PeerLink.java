@@ -2,10 +2,7 @@ package io.viewstamp.server.transport;
 
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello.Purpose;
-import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.timing.ExponentialBackoff;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,22 +11,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The outgoing connection of one loop to one peer for one purpose.
+ * The messages of one loop to one peer for one purpose, and the choice of their connection.
  *
  * <p>After a partition TCP would stay silent for its whole retransmission backoff, on an established connection as
  * well as in a connect. So the link replaces a connection whose frames are not acknowledged, and starts another
  * attempt while earlier ones are still unanswered.
+ *
+ * <p>Two nodes may both have opened a duplex connection. The one with the smaller name then keeps its choice, and the
+ * other one switches to the connection on which messages arrive.
  */
-final class PeerLink implements ChannelListener {
-    static final int KEEPALIVE_SWEEPS = 25;
-
+final class PeerLink {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
-    private static final int MAX_UNACKNOWLEDGED_SWEEPS = 4;
     private static final int MAX_UNUSED_SWEEPS = 75;
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
     private static final ExponentialBackoff BACKOFF_NANOS =
             new ExponentialBackoff(TimeUnit.MILLISECONDS.toNanos(10), MAX_BACKOFF_NANOS);
-    private static final byte[] KEEPALIVE_FRAME = {};
 
     /** What the messages of renewals may add to a full send buffer. */
     private static final int MAX_EXCESS_BYTES = 256 * 1024;
@@ -50,12 +46,7 @@ final class PeerLink implements ChannelListener {
     /** Identifies the one retry timer that is valid; null if none is. */
     private @Nullable Object retryTimer;
 
-    private @Nullable FramedChannel channel;
-    private LinkFlusher.@Nullable Output output;
-    private long sentFrameCount;
-    private long acknowledgedFrameCount;
-    private int unacknowledgedSweepCount;
-    private int idleSweepCount;
+    private @Nullable PeerChannel channel;
     private long excessBytes;
     private boolean drainScheduled;
     private boolean droppedAtFullQueue;
@@ -74,8 +65,8 @@ final class PeerLink implements ChannelListener {
 
     void send(byte[] buffer, int offset, int length) {
         keepConnected();
-        if (channel != null && queue.canBypass() && channel.getConnection().isWritable()) {
-            sendFrame(channel, buffer, offset, length);
+        if (channel != null && queue.canBypass() && channel.isWritable()) {
+            channel.send(buffer, offset, length);
             return;
         }
         if (!queue.offer(buffer, offset, length)) {
@@ -89,7 +80,7 @@ final class PeerLink implements ChannelListener {
      * has had no such message for an interval.
      */
     void sendRenewalMessage(long groupId, byte[] buffer, int offset, int length, DelayedFlushes flushes) {
-        if (channel == null || output == null || !tryExceedSendBuffer(channel, length)) {
+        if (channel == null || !tryExceedSendBuffer(channel, length)) {
             send(buffer, offset, length);
             return;
         }
@@ -97,23 +88,22 @@ final class PeerLink implements ChannelListener {
         long nowNanos = loop.getNanoTime();
         boolean isBusy = nowNanos - lastRenewalMessageNanos < DelayedFlushes.INTERVAL_NANOS;
         lastRenewalMessageNanos = nowNanos;
-        countSentFrame();
-        if (!flushes.mayDelay(groupId, nowNanos) || !isBusy) {
-            output.send(buffer, offset, length);
-        } else if (output.sendWithoutWrite(buffer, offset, length)) {
-            flushes.addOutput(output);
+        if (flushes.mayDelay(groupId, nowNanos) && isBusy) {
+            channel.sendDelayed(buffer, offset, length, flushes);
+        } else {
+            channel.send(buffer, offset, length);
         }
     }
 
-    /** Writes the output at the end of this iteration, whatever the rate of the {@link LinkFlusher}. */
+    /** See {@link PeerChannel#requestFlush}. */
     void requestFlush() {
         if (channel != null) {
             channel.requestFlush();
         }
     }
 
-    private boolean tryExceedSendBuffer(FramedChannel target, int length) {
-        excessBytes = target.getConnection().isWritable() ? 0 : excessBytes + length;
+    private boolean tryExceedSendBuffer(PeerChannel target, int length) {
+        excessBytes = target.isWritable() ? 0 : excessBytes + length;
         return excessBytes <= MAX_EXCESS_BYTES;
     }
 
@@ -197,17 +187,8 @@ final class PeerLink implements ChannelListener {
     }
 
     private void onConnected(FramedChannel accepted, HelloReply reply) {
-        cancelAttempts();
-        retryTimer = null;
-        channel = accepted;
-        output = purpose == Purpose.REPLICATION || purpose == Purpose.RENEWAL
-                ? transport.getConnections(loop).getFlusher().createOutput(accepted)
-                : null;
-        accepted.setListener(this);
-        sentFrameCount = 0;
-        acknowledgedFrameCount = 0;
-        unacknowledgedSweepCount = 0;
-        droppedAtFullQueue = false;
+        PeerChannel opened = transport.getConnections(loop).addOutbound(accepted, address, purpose, reply);
+        attachChannel(opened);
         drainQueue();
         if (purpose == Purpose.CONTROL) {
             transport.getListener().onControlConnected(node, address, reply.getClusterId());
@@ -220,18 +201,31 @@ final class PeerLink implements ChannelListener {
         return channel != null;
     }
 
-    private void sendFrame(FramedChannel target, byte[] buffer, int offset, int length) {
-        countSentFrame();
-        if (output == null) {
-            target.send(buffer, offset, length);
-        } else {
-            output.send(buffer, offset, length);
+    /** Returns true if this link now sends on {@code offered}, a duplex connection that the peer has opened or uses. */
+    boolean trySwitchTo(PeerChannel offered) {
+        boolean keepsChoice = (channel != null || !attempts.isEmpty())
+                && transport.getNodeName().compareTo(node) < 0;
+        // Another process with the peer's name must not attract its messages.
+        if (keepsChoice || !offered.getAddress().equals(transport.getAddress(node))) {
+            return false;
         }
+        address = offered.getAddress();
+        attachChannel(offered);
+        offered.sendSwitchNotice();
+        drainQueue();
+        transport.getListener().onReplicationConnected(loop, node);
+        return true;
     }
 
-    private void countSentFrame() {
-        sentFrameCount++;
-        idleSweepCount = 0;
+    private void attachChannel(PeerChannel attached) {
+        cancelAttempts();
+        retryTimer = null;
+        if (channel != null) {
+            channel.setLink(null);
+        }
+        channel = attached;
+        attached.setLink(this);
+        droppedAtFullQueue = false;
     }
 
     private void drainQueue() {
@@ -239,7 +233,7 @@ final class PeerLink implements ChannelListener {
             return;
         }
         long nowNanos = loop.getNanoTime();
-        while (!queue.isEmpty() && channel.getConnection().isWritable()) {
+        while (!queue.isEmpty() && channel.isWritable()) {
             long delayNanos = queue.getDelayNanos(nowNanos);
             if (delayNanos > 0) {
                 drainScheduled = true;
@@ -250,7 +244,7 @@ final class PeerLink implements ChannelListener {
                 return;
             }
             byte[] frame = queue.remove(nowNanos);
-            sendFrame(channel, frame, 0, frame.length);
+            channel.send(frame, 0, frame.length);
         }
         if (queue.isEmpty() && droppedAtFullQueue && purpose != Purpose.CONTROL) {
             droppedAtFullQueue = false;
@@ -258,25 +252,17 @@ final class PeerLink implements ChannelListener {
         }
     }
 
-    @Override
-    public void onWritable() {
+    void onWritable() {
         excessBytes = 0;
         drainQueue();
     }
 
-    @Override
-    public void onFrame(byte[] buffer, int offset, int length) throws IOException {
-        if (length != Long.BYTES) {
-            throw new IOException("an acknowledgement from node " + node + " has length=" + length);
-        }
-        acknowledgedFrameCount = ByteBuffer.wrap(buffer, offset, length).getLong();
-        unacknowledgedSweepCount = 0;
+    void onAcknowledged() {
         failureCount = 0;
     }
 
     /** Reconnects at once, because a refusal is the fastest evidence of a killed process. */
-    @Override
-    public void onClosed(CloseCause cause, String detail) {
+    void onClosed(String detail) {
         LOG.debug("Lost the {} connection to {}: {}", purpose, node, detail);
         disconnect();
         connectionNeeded = true;
@@ -292,25 +278,21 @@ final class PeerLink implements ChannelListener {
     boolean sweep() {
         if (++unusedSweepCount > MAX_UNUSED_SWEEPS && (channel == null || queue.isEmpty())) {
             cancelAttempts();
-            disconnect();
             retryTimer = null;
-            return false;
-        }
-        if (channel == null) {
-            return true;
-        }
-        if (acknowledgedFrameCount < sentFrameCount) {
-            if (++unacknowledgedSweepCount > MAX_UNACKNOWLEDGED_SWEEPS) {
-                onClosed(CloseCause.UNREACHABLE, "no acknowledgement");
+            if (channel != null && channel.isDuplex()) {
+                // The peer may still send on it.
+                channel.setLink(null);
+                channel = null;
             }
-        } else if (++idleSweepCount >= KEEPALIVE_SWEEPS) {
-            sendFrame(channel, KEEPALIVE_FRAME, 0, 0);
+            disconnect();
+            return false;
         }
         return true;
     }
 
     private void disconnect() {
         if (channel != null) {
+            channel.setLink(null);
             channel.close();
             channel = null;
             queue.clear();
