@@ -15,14 +15,16 @@ import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.runtime.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The last handler of a channel's pipeline. It collects outgoing frames in one buffer per write. */
+/** The last handler of a channel's pipeline. It collects outgoing frames in a slot if they fit, or else in one buffer per write. */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final int BUFFER_BYTES = 64 * 1024;
     private static final int MIN_OUTPUT_BYTES = 256;
+    private static final byte[] EMPTY = {};
 
     /** Protobuf parses an array faster than direct memory, by more than the copy costs. */
     private static final FastThreadLocal<byte[]> READ_BUFFER = new FastThreadLocal<>() {
@@ -36,7 +38,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final ConnectionHandler handler;
     private final Authenticator authenticator;
     private final FrameDecoder decoder;
+    private @Nullable DirectWriter directWriter;
+
+    // At most one of the slot and the buffer holds frames.
+    private int slotIndex = OutputSlots.NONE;
+    private int slotBytes;
     private @Nullable ByteBuf output;
+
     private int expectedOutputBytes = MIN_OUTPUT_BYTES;
 
     /** The plaintext since the last {@link #channelReadComplete}. */
@@ -145,6 +153,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private void reportClosed() {
         if (opened && !closed) {
             closed = true;
+            releaseSlot();
             if (output != null) {
                 output.release();
                 output = null;
@@ -155,7 +164,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void send(byte[] buffer, int offset, int length) {
-        if (closed) {
+        if (closed || tryAppendToSlot(buffer, offset, length, EMPTY)) {
             return;
         }
         finishFrame(reserveOutput(length).writeInt(length).writeBytes(buffer, offset, length));
@@ -163,7 +172,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void sendShared(byte[] prefix, int prefixLength, byte[] shared) {
-        if (closed) {
+        if (closed || tryAppendToSlot(prefix, 0, prefixLength, shared)) {
             return;
         }
         boolean isCopied = shared.length < BUFFER_BYTES;
@@ -178,9 +187,43 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
+    private boolean tryAppendToSlot(byte[] prefix, int offset, int length, byte[] suffix) {
+        int frameBytes = length + suffix.length;
+        if (output != null || frameBytes > OutputSlots.SLOT_BYTES - Integer.BYTES - slotBytes) {
+            return false;
+        }
+        OutputSlots slots = OutputSlots.getCurrent();
+        if (slotIndex == OutputSlots.NONE) {
+            slotIndex = slots.acquireSlot();
+            if (slotIndex == OutputSlots.NONE) {
+                return false;
+            }
+        }
+        ByteBuffer.wrap(slots.getSlot(slotIndex))
+                .position(slotBytes)
+                .putInt(frameBytes)
+                .put(prefix, offset, length)
+                .put(suffix);
+        slotBytes += Integer.BYTES + frameBytes;
+        return true;
+    }
+
+    private void releaseSlot() {
+        if (slotIndex != OutputSlots.NONE) {
+            OutputSlots.getCurrent().releaseSlot(slotIndex);
+            slotIndex = OutputSlots.NONE;
+            slotBytes = 0;
+        }
+    }
+
+    /** Returns the buffer, to which it moves the frames of the slot. */
     private ByteBuf reserveOutput(int frameBytes) {
         if (output == null) {
-            output = channel.alloc().ioBuffer(Math.max(expectedOutputBytes, Integer.BYTES + frameBytes));
+            output = channel.alloc().ioBuffer(Math.max(expectedOutputBytes, slotBytes + Integer.BYTES + frameBytes));
+            if (slotIndex != OutputSlots.NONE) {
+                output.writeBytes(OutputSlots.getCurrent().getSlot(slotIndex), 0, slotBytes);
+                releaseSlot();
+            }
         }
         return output;
     }
@@ -202,10 +245,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (closed) {
             return;
         }
-        if (output != null) {
-            writeOutput(output);
+        if (slotIndex != OutputSlots.NONE && tryWriteSlot()) {
+            releaseSlot();
+            return;
+        }
+        if (slotIndex != OutputSlots.NONE || output != null) {
+            writeOutput(reserveOutput(0));
         }
         channel.flush();
+    }
+
+    private boolean tryWriteSlot() {
+        if (directWriter == null) {
+            directWriter = DirectWriter.tryCreate(channel);
+        }
+        return directWriter != null
+                && directWriter.tryWrite(OutputSlots.getCurrent().getSlot(slotIndex), slotBytes);
     }
 
     @Override
@@ -216,7 +271,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public long getUnsentBytes() {
         ChannelOutboundBuffer written = channel.unsafe().outboundBuffer();
-        return (written == null ? 0 : written.totalPendingWriteBytes()) + (output == null ? 0 : output.readableBytes());
+        return (written == null ? 0 : written.totalPendingWriteBytes())
+                + (output == null ? slotBytes : output.readableBytes());
     }
 
     @Override
