@@ -1,9 +1,11 @@
 package io.viewstamp.server.transport;
 
 import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
 import java.lang.reflect.Proxy;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
@@ -16,12 +18,23 @@ final class ManualRuntime implements EventLoop {
     private long taskCount;
     private long nowNanos;
 
-    Loop createLoop() {
-        NodeRuntime runtime = (NodeRuntime) Proxy.newProxyInstance(
+    /** Returns a runtime in which this is the only replica loop, and the control loop too. */
+    NodeRuntime createRuntime(Network network) {
+        return (NodeRuntime) Proxy.newProxyInstance(
                 NodeRuntime.class.getClassLoader(),
                 new Class<?>[] {NodeRuntime.class},
-                (_, method, _) -> method.getName().equals("getNanoTime") ? nowNanos : new SplittableRandom(1));
-        return new Loop(this, runtime, 0, 1, error -> {
+                (_, method, _) -> switch (method.getName()) {
+                    case "getNanoTime" -> nowNanos;
+                    case "createRandom" -> new SplittableRandom(1);
+                    case "getReplicaLoops" -> List.of(this);
+                    case "getControlLoop" -> this;
+                    case "getNetwork" -> network;
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+    }
+
+    Loop createLoop() {
+        return new Loop(this, createRuntime(null), 0, 1, error -> {
             throw new AssertionError(error);
         });
     }
