@@ -21,7 +21,6 @@ import io.viewstamp.server.WireConnection;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -60,7 +59,8 @@ class NettyConnectionTest {
     private final BlockingQueue<String> closeDetails = new LinkedBlockingQueue<>();
     private final AtomicInteger pipelineWriteCount = new AtomicInteger();
     private final SplittableRandom random = new SplittableRandom(1);
-    private Socket socket;
+    private final Socket socket = new Socket();
+    private SSLSocket tlsSocket;
     private WireConnection client;
     private Connection connection;
 
@@ -114,9 +114,11 @@ class NettyConnectionTest {
         trust.init(keyStore);
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(null, trust.getTrustManagers(), null);
-        socket = tls == null ? new Socket() : context.getSocketFactory().createSocket();
-        socket.connect((InetSocketAddress) listener.localAddress());
-        client = new WireConnection(socket);
+        socket.connect(listener.localAddress());
+        tlsSocket = tls == null
+                ? null
+                : (SSLSocket) context.getSocketFactory().createSocket(socket, "node", socket.getPort(), true);
+        client = new WireConnection(tlsSocket == null ? socket : tlsSocket);
         waitForServer();
     }
 
@@ -144,7 +146,7 @@ class NettyConnectionTest {
     void smallFramesBypassThePipelineAlsoAcrossKeyUpdates(Encryption encryption) throws Exception {
         connect(encryption);
         for (int count = 0; count < 2 * OutputSlots.MAX_SLOT_COUNT; count++) {
-            if (count % 100 == 50 && socket instanceof SSLSocket tlsSocket) {
+            if (count % 100 == 50 && tlsSocket != null) {
                 tlsSocket.startHandshake();
                 waitForServer();
             }
