@@ -49,12 +49,18 @@ final class CountBalancer {
                 shards.add(placement.shards.get(index));
             }
             shards.sort(Comparator.comparingInt(shard -> -shard.load));
+            PlannedWorker receiver = null;
+            int batchedCount = 0;
             for (PlannedShard shard : shards) {
-                PlannedWorker receiver = order.findReceiver(shard.index, minAvailability);
+                if (receiver == null || !canJoinBatch(receiver, batchedCount)) {
+                    receiver = order.findReceiver(shard.index, minAvailability);
+                    batchedCount = 0;
+                }
                 if (receiver == null) {
                     break;
                 }
                 placement.assign(shard, receiver);
+                batchedCount++;
                 placedCount++;
             }
         }
@@ -88,19 +94,28 @@ final class CountBalancer {
         return 0;
     }
 
-    /** Moves between the same workers share one release request, one resignation and one update of grants. */
     private int moveShards(PlannedWorker donor, PlannedWorker receiver, int maxCount) {
-        int batchSize = Math.min(order.getWorkers().size() / WORKERS_PER_BATCHED_MOVE, MAX_BATCHED_MOVES);
         int movedCount = 0;
         do {
             moveShard(donor, receiver);
             movedCount++;
-        } while (movedCount < Math.min(batchSize, maxCount)
-                && receiver.hasCapacity()
+        } while (movedCount < maxCount
+                && canJoinBatch(receiver, movedCount)
                 && donor.shards.findMovableIndex(receiver.getIndexLimit()) != ShardTiers.NONE
-                && placement.isBelowShare(receiver, receiver.getLoad() + PlannedShard.MEAN_LOAD - 1)
                 && !placement.isBelowShare(donor, donor.getLoad() - PlannedShard.MEAN_LOAD));
         return movedCount;
+    }
+
+    /**
+     * Returns true if {@code receiver}, which has just got {@code batchedCount} shards, is to get the next one too. A batch
+     * shares its messages, and stays within the receiver's share, so that no shard moves twice.
+     */
+    private boolean canJoinBatch(PlannedWorker receiver, int batchedCount) {
+        return batchedCount < Math.min(order.getWorkers().size() / WORKERS_PER_BATCHED_MOVE, MAX_BATCHED_MOVES)
+                && !placement.hasLoads
+                && receiver.acceptsMoves()
+                && receiver.hasCapacity()
+                && placement.isBelowShare(receiver, receiver.getLoad() + PlannedShard.MEAN_LOAD - 1);
     }
 
     /**

@@ -40,7 +40,15 @@ public final class PlanScheduler implements ShardSetObserver {
     /** The limit on decisions that are logged and not applied, so that no commit occupies an event loop for long. */
     static final int MAX_PENDING_DECISIONS = 4096;
 
-    private static final int MAX_READ_SHARDS_PER_ROUND = 8192;
+    static final int MAX_DECISIONS_PER_ENTRY = 1024;
+
+    private static final int MAX_READ_SHARDS_PER_STEP = 512;
+
+    /** A new primary runs the planner before it is compiled, when a step takes many times as long. */
+    static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** Ends a round on a coarse or simulated clock too. */
+    private static final int MAX_STEPS_PER_ROUND = 16;
 
     /** A few clients on slow links can keep renewals late for ever, so a pause of moves ends after this time. */
     static final long MAX_PAUSE_MILLIS = 60_000;
@@ -300,8 +308,15 @@ public final class PlanScheduler implements ShardSetObserver {
         if (rejectedPlan != null) {
             submitPlan(rejectedPlan);
         }
-        if (hasWork() && tryPassChanges(getNowMillis())) {
-            planDueSets(getNowMillis());
+        long startNanos = context.getNanoTime();
+        int initialCount = pendingDecisionCount;
+        for (int stepCount = 0; stepCount < MAX_STEPS_PER_ROUND && hasWork(); stepCount++) {
+            if (tryPassChanges(getNowMillis())) {
+                planDueSets(getNowMillis());
+            }
+            if (pendingDecisionCount != initialCount || context.getNanoTime() - startNanos >= MAX_ROUND_NANOS) {
+                break;
+            }
         }
         if (hasWork()) {
             isRoundScheduled = true;
@@ -311,7 +326,7 @@ public final class PlanScheduler implements ShardSetObserver {
 
     /** Returns true if every planner has seen all changes. No set is planned before, because each depends on the others. */
     private boolean tryPassChanges(long nowMillis) {
-        int remainingCount = MAX_READ_SHARDS_PER_ROUND;
+        int remainingCount = MAX_READ_SHARDS_PER_STEP;
         while (!changedSets.isEmpty() && remainingCount > 0) {
             SetFollower follower = changedSets.getFirst();
             remainingCount -= follower.passChanges(nowMillis, remainingCount);
@@ -326,11 +341,12 @@ public final class PlanScheduler implements ShardSetObserver {
         ShardPlan.Builder plan = ShardPlan.newBuilder();
         List<SetPlanner> planners = new ArrayList<>();
         int initialCount = pendingDecisionCount;
+        int maxPendingCount = Math.min(MAX_PENDING_DECISIONS, initialCount + MAX_DECISIONS_PER_ENTRY);
         boolean pausesMoves = updatePause(nowMillis);
-        for (int setCount = dueSets.size(); setCount > 0 && pendingDecisionCount < MAX_PENDING_DECISIONS; setCount--) {
+        for (int setCount = dueSets.size(); setCount > 0 && pendingDecisionCount < maxPendingCount; setCount--) {
             SetFollower follower = dueSets.removeFirst();
             List<ShardDecision> decisions =
-                    follower.planner.plan(nowMillis, MAX_PENDING_DECISIONS - pendingDecisionCount, pausesMoves);
+                    follower.planner.plan(nowMillis, maxPendingCount - pendingDecisionCount, pausesMoves);
             if (!decisions.isEmpty() || follower.planner.loads.hasReviewedLoads() != follower.hasLoggedLoads) {
                 follower.hasLoggedLoads = follower.planner.loads.hasReviewedLoads();
                 plan.addShardSets(ShardSetPlan.newBuilder()

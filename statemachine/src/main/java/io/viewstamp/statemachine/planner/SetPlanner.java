@@ -21,9 +21,9 @@ final class SetPlanner {
     private static final long MOVE_INTERVAL_MILLIS = 20;
 
     /** Bounds the time for which one call occupies the event loop. */
-    private static final int MAX_REVIEWS_PER_CALL = 16_384;
+    private static final int MAX_REVIEWS_PER_CALL = 1024;
 
-    static final int MAX_RANKS_PER_CALL = 4096;
+    static final int MAX_RANKS_PER_CALL = 256;
 
     final LoadPlanner loads;
     private final Placement placement;

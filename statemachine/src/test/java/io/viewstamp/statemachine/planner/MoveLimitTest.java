@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.Grant;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
 import io.viewstamp.statemachine.TestGroup;
@@ -67,6 +68,25 @@ class MoveLimitTest {
                                 .distinct()
                                 .count()
                         <= 2);
+    }
+
+    @Test
+    void survivorsGetTheShardsOfManyFailedWorkersInFewUpdates() {
+        List<Member> members = fleet.start(1024);
+        fleet.runFor(TestFleet.BATCH_MILLIS);
+        int initialGrantCount = fleet.grantCount;
+        members.subList(0, 768).forEach(Member::crash);
+
+        fleet.runFor(2 * TestFleet.TTL_MILLIS);
+
+        assertThat(fleet.getLoads()).containsOnly(32);
+        assertThat(fleet.grantCount - initialGrantCount).isEqualTo(768 * 8);
+        assertThat(fleet.members)
+                .allMatch(member -> member.grants.values().stream()
+                                .map(Grant::getToken)
+                                .distinct()
+                                .count()
+                        <= 5);
     }
 
     @Test

@@ -74,7 +74,7 @@ class ShardDeployTest {
                         .collect(groupingBy(Grant::getToken, TreeMap::new, counting()))
                         .values())
                 .map(Long::intValue)
-                .containsExactly(4096, 4096, 2);
+                .containsExactly(1024, 1024, 1024, 1024, 1024, 1024, 1024, 1024, 2);
 
         large.join(large.createJoin("w1"));
         for (int count = 0; count < TestFleet.BATCH_MILLIS && large.grantCount == shardCount; count++) {
