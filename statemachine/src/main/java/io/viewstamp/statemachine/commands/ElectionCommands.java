@@ -7,10 +7,13 @@ import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.WritePriority;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.elections.ElectionBudget;
+import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.EnumSet;
 import java.util.Set;
@@ -57,6 +60,19 @@ final class ElectionCommands implements CommandHandler {
                         command.getProclaim().getValue(),
                         state.hasFeatureLevel(FeatureLevel.OWNER_POSITIONS) ? state.keys.getRevision() + 1 : 0);
             default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    /** A client up to release 0.4.0 reports a grant that it cannot use because its renewals are late as a failure. */
+    @Override
+    public void completeEntry(Command command, LogEntry.Builder entry, PrimaryInputs inputs) {
+        ResignRequest request = command.getResign();
+        if (request.getReason() == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
+                && inputs.isSessionLate(request.getSession().getSessionId())) {
+            entry.getWriteBuilder()
+                    .getCommandBuilder()
+                    .getResignBuilder()
+                    .setReason(ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED);
         }
     }
 

@@ -10,4 +10,7 @@ public interface PrimaryInputs {
     long getGroupId();
 
     NamespaceOptions getOptions();
+
+    /** Returns true if the renewals of the session show that its client has recently been past its deadline. */
+    boolean isSessionLate(long sessionId);
 }

@@ -40,6 +40,7 @@ import io.viewstamp.statemachine.log.LoggedTimerQueue;
 import io.viewstamp.statemachine.log.ServingClock;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.planner.PlanScheduler;
+import io.viewstamp.statemachine.sessions.LateSessions;
 import io.viewstamp.statemachine.sessions.RenewalRecord;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTimers;
@@ -102,6 +103,7 @@ final class WriteProcessor implements PrimaryInputs {
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final RenewalRecord renewalRecord;
+    private final LateSessions lateSessions;
     private final Compactor compactor;
     private final ResultEvictor resultEvictor;
     private final LoggedTimerQueue timerQueue;
@@ -145,12 +147,18 @@ final class WriteProcessor implements PrimaryInputs {
                 new Compactor(state.keys, pins, options, clock, log, () -> state.configuration.getHistoryMillis());
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
+        this.lateSessions = new LateSessions(state.sessions);
         this.planScheduler = new PlanScheduler(context, state, log, sessionTimers);
         this.deferredRegistrations = new DeferredRegistrations(context);
         this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.admission = new WriteAdmission(context, state, log, clock, pins, upgrade::getLoggedLevel);
         this.lastProbeMillis = clock.getMillis();
+    }
+
+    @Override
+    public boolean isSessionLate(long sessionId) {
+        return lateSessions.isLate(sessionId, clock.getMillis());
     }
 
     @Override
@@ -229,6 +237,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     private void renewSessions(Request request, Caller caller, boolean isNoted) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
+        lateSessions.recordRenewal(request.getRenewSessions(), clock.getMillis());
         planScheduler.onRenewed(request.getRenewSessions());
         if (isNoted) {
             renewalRecord.recordRenewal(request.getRenewSessions().getSessionsList());

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.shards;
 
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED;
 import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED;
 import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
 import static io.viewstamp.statemachine.Requests.toSessionRef;
@@ -123,6 +124,33 @@ class LateWorkersTest {
 
         assertThat(member.getShards()).isEqualTo(shards);
         assertThat(member.getMemberInfo().getFailureCount()).isZero();
+    }
+
+    @Test
+    void failureOfALateSessionCountsAsAPassedDeadline() {
+        Member member = fleet.start(2).getFirst();
+        int shard = member.getShards().getFirst();
+
+        member.renewLate(2 * TestFleet.TTL_MILLIS);
+        member.resignShard(shard, SHARD_RESIGN_REASON_ACQUIRE_FAILED);
+        assertThat(member.getMemberInfo().getFailureCount()).isZero();
+        assertThat(member.getShards()).contains(shard);
+
+        fleet.runFor(TestFleet.TTL_MILLIS);
+        member.resignShard(shard, SHARD_RESIGN_REASON_ACQUIRE_FAILED);
+        assertThat(member.getMemberInfo().getFailureCount()).isOne();
+    }
+
+    @Test
+    void failureCountsBeforeTheDeadlineAndAfterTheLimitOfLateness() {
+        List<Member> members = fleet.start(3);
+        members.get(0).renewLate(TestFleet.TTL_MILLIS / 2);
+        members.get(1).renewLate(TestFleet.TTL_MILLIS + Limits.MAX_LATE_MILLIS);
+
+        for (Member member : members.subList(0, 2)) {
+            member.resignShard(member.getShards().getFirst(), SHARD_RESIGN_REASON_ACQUIRE_FAILED);
+            assertThat(member.getMemberInfo().getFailureCount()).isOne();
+        }
     }
 
     @Test
