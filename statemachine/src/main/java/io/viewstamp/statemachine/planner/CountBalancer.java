@@ -113,7 +113,7 @@ final class CountBalancer {
     private boolean canJoinBatch(PlannedWorker receiver, int batchedCount) {
         return batchedCount < Math.min(order.getWorkers().size() / WORKERS_PER_BATCHED_MOVE, MAX_BATCHED_MOVES)
                 && !placement.hasLoads
-                && receiver.acceptsMoves()
+                && receiver.isAtLeast(Availability.AVAILABLE)
                 && receiver.hasCapacity()
                 && placement.isBelowShare(receiver, receiver.getLoad() + PlannedShard.MEAN_LOAD - 1);
     }

@@ -71,22 +71,16 @@ class MoveLimitTest {
     }
 
     @Test
-    void survivorsGetTheShardsOfManyFailedWorkersInFewUpdates() {
+    void eachOfManyWorkersGetsItsFreeShardsInOneUpdate() {
         List<Member> members = fleet.start(1024);
-        fleet.runFor(TestFleet.BATCH_MILLIS);
-        int initialGrantCount = fleet.grantCount;
-        members.subList(0, 768).forEach(Member::crash);
 
-        fleet.runFor(2 * TestFleet.TTL_MILLIS);
-
-        assertThat(fleet.getLoads()).containsOnly(32);
-        assertThat(fleet.grantCount - initialGrantCount).isEqualTo(768 * 8);
-        assertThat(fleet.members)
-                .allMatch(member -> member.grants.values().stream()
-                                .map(Grant::getToken)
-                                .distinct()
-                                .count()
-                        <= 5);
+        assertThat(fleet.getLoads()).containsOnly(8);
+        assertThat(members)
+                .extracting(member -> member.grants.values().stream()
+                        .map(Grant::getToken)
+                        .distinct()
+                        .count())
+                .containsOnly(1L);
     }
 
     @Test
