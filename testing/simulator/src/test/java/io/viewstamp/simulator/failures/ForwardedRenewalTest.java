@@ -41,6 +41,14 @@ class ForwardedRenewalTest extends ScriptedFailureTest {
     }
 
     @Test
+    void forwardedRenewalsDoNotWaitForAForwardedWrite() {
+        startCluster();
+        cluster.network.limitConnectionRate(backups.getFirst(), primary, BYTES_PER_SECOND);
+
+        assertLargeWriteCostsNoGrant(connectThroughFirstBackup("writer"));
+    }
+
+    @Test
     void responsesToForwardedRenewalsDoNotWaitForAPrepare() {
         startCluster();
         cluster.network.limitConnectionRate(primary, backups.getFirst(), BYTES_PER_SECOND);

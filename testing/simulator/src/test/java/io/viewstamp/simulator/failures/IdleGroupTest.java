@@ -133,8 +133,25 @@ class IdleGroupTest extends ScriptedFailureTest {
                 .campaignAsync("owner", ""));
         cluster.runForMillis(MINUTE_MILLIS);
 
-        // Each of 15 renewals and 20 probes wakes the primary up to three times, and no backup. Without sleep: 9,000.
-        assertThat(countTicksInAMinute()).isLessThan(35 * 3 + 60 * 3);
+        // Each of 15 renewals and 20 probes wakes three members, the primary up to three times. Without sleep: 9,000.
+        assertThat(countTicksInAMinute()).isLessThan(35 * 5 + 60 * 5);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    void notesWakeNoBackup() {
+        startCluster();
+        String backup = backups.getLast();
+        ScriptedClient worker = new ScriptedClient(cluster, "remote");
+        worker.disconnectFrom(List.of(backup), 10 * MINUTE_MILLIS);
+        Leadership leadership = worker.becomeLeader();
+        cluster.runForMillis(MINUTE_MILLIS);
+        long initialCount = cluster.getNode(backup).getGroupTickCount();
+
+        cluster.runForMillis(MINUTE_MILLIS);
+
+        // The session has had 45 renewals.
+        assertThat(cluster.getNode(backup).getGroupTickCount() - initialCount).isLessThan(10);
         assertThat(leadership.isLeader()).isTrue();
     }
 
