@@ -31,16 +31,12 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | The status page does not name a reserved shard's worker | `ShardSetSection` prints the owner, but not the assigned worker. | `NamespacePageTest.reservedShardNamesItsAbsentWorker` |
 | A resumed node can report an outage that does not exist | Probably `ClusterStatusQuery` answers from replies that timed out or became outdated in the pause. Not traced. | `ResumedNodeStatusTest.nodeThatResumesReportsNoOutage` |
 | A restored link gets no probation | `PeerRecord.computeDecayedComplaint` drops the kinds `UNREACHABLE` and `STALLED` at once, on purpose. The manual names no such exception. | `LinkProbationTest.balancerAvoidsARestoredLinkForTwoMinutes` |
-| Late renewals make a healthy worker back off | The client resigns undelivered grants with `ACQUIRE_FAILED`. | `LateRenewalTest.workerWhoseRenewalsAreLateDoesNotBackOff` |
-| After a pause, busy nodes can keep losing grants | Each lost grant costs a logged resignation and a new grant. These and their retries make further renewals late. | `LateRenewalTest.lossesEndSoonAfterAPauseOfAllNodes` |
-| A large scale-out can cost live workers their grants | `SetPlanner` starts 1,024 handoffs every 20 ms, without regard to those in flight. | `LateRenewalTest.scaleOutCostsNoGrant` |
 | Heavy packet loss causes view changes and lost grants | A probe's deadline is shorter than a TCP retransmission. | None: the simulator has no random packet loss, and real loss gives no certain result. |
 | A starved node just after a rolling restart can cost grants | Restarted nodes take primaries and clients while they still compile their code. | None: the simulator has no compiler. |
 
 ## Limits of the tests
 
-- The simulated pause and scale-out use 30 workers on nodes that are 600 times slower. At a factor of 700, one joining worker also cost grants.
-- The pause, the scale-out, the backoff and the resumed node do not show in every simulated cluster; the pause and the backoff show in about half. Their tests try several clusters, and end at the first failure.
+- The resumed node does not show in every simulated cluster. Its test tries several, and ends at the first failure.
 
 ## Bugs that no longer show
 

@@ -88,7 +88,7 @@ class LateWorkersTest {
         assertThat(List.of(
                         createResignations(member),
                         createResignations(member).addShards(0).addTokens(1),
-                        createResignations(member).addShards(0).addReasonsValue(0),
+                        createResignations(member).addShards(0).addReasons(SHARD_RESIGN_REASON_DEADLINE_PASSED),
                         createResignations(member)
                                 .addAllShards(Collections.nCopies(count, 0))
                                 .addAllTokens(Collections.nCopies(count, 1L))
@@ -107,8 +107,10 @@ class LateWorkersTest {
                         .getWatchGrants()
                         .getAcceptsResignShards())
                 .isFalse();
-        assertThat(fleet.group.getFailureCode(toCommand(
-                        createResignations(member).addShards(0).addTokens(1).addReasonsValue(0))))
+        assertThat(fleet.group.getFailureCode(toCommand(createResignations(member)
+                        .addShards(0)
+                        .addTokens(1)
+                        .addReasons(SHARD_RESIGN_REASON_DEADLINE_PASSED))))
                 .isEqualTo(FailureCode.UNSUPPORTED);
     }
 

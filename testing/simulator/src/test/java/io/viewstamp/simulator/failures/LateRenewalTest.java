@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Live workers with a TTL of 2 s, whose renewals wait for other work. See journal/bugs/open-planner-and-overload-bugs.md. */
+/** Live workers with a TTL of 2 s, whose renewals wait for other work. See journal/decisions/cheap-loss.md. */
 class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
     private static final Duration TTL = Duration.ofSeconds(2);
     private static final String SHARD_SET = "routes";
