@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
@@ -228,7 +229,7 @@ class OwnerStreamTest {
     }
 
     /** Changes {@code shardCount} random shards, and records the owners of each revision in {@code history}. */
-    private void proclaimValues(Random random, int shardCount, TreeMap<Long, Map<Integer, Owner>> history) {
+    private void proclaimValues(Random random, int shardCount, NavigableMap<Long, Map<Integer, Owner>> history) {
         TestFleet.Member member = fleet.members.iterator().next();
         for (int count = 0; count < shardCount; count++) {
             int shard = random.nextInt(MAX_SHARD_COUNT);
