@@ -1,19 +1,14 @@
 package io.viewstamp.management.detector;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewstamp.timing.DecayingPeak;
 
-/** The largest delays of one node, over two time scales, and the silences for which it was wrongly suspected. */
+/** The largest delays of one node, over two time scales. */
 final class DelayPeaks {
     /** A longer delay was an outage. Learning from it would slow the detection of the next outage. */
     private static final long MAX_SAMPLE_NANOS = SECONDS.toNanos(1);
 
-    /** A renewal has 1.13 s at a TTL of 2 s, which must also cover the view change after a real failure. */
-    private static final long MAX_TOLERATED_SILENCE_NANOS = MILLISECONDS.toNanos(700);
-
-    private final DecayingPeak falseSuspicionPeak = new DecayingPeak(SECONDS.toNanos(10));
     private final DecayingPeak longTermPeak = new DecayingPeak(SECONDS.toNanos(30));
     private final DecayingPeak currentPeak = new DecayingPeak(SECONDS.toNanos(4));
 
@@ -22,17 +17,6 @@ final class DelayPeaks {
             longTermPeak.addSample(delayNanos, nowNanos);
             currentPeak.addSample(delayNanos, nowNanos);
         }
-    }
-
-    void addFalseSuspicion(long silenceNanos, long nowNanos) {
-        if (silenceNanos <= MAX_SAMPLE_NANOS) {
-            falseSuspicionPeak.addSample(silenceNanos, nowNanos);
-        }
-    }
-
-    /** Returns twice the silence of the recent false suspicions, up to a limit. */
-    long getToleratedSilenceNanos(long nowNanos) {
-        return Math.min(MAX_TOLERATED_SILENCE_NANOS, 2 * falseSuspicionPeak.getPeakNanos(nowNanos));
     }
 
     /** For heartbeats, whose timeout must outlast rare pauses too. */

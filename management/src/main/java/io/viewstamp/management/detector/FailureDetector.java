@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * the two sides need not agree on who is primary.
  *
  * <p>Heartbeats decide for idle groups. The replicas' traffic replaces a few late heartbeats, and a primary's node whose traffic
- * stops gets a {@link TrafficProbe}. A suspicion that proves false lengthens the deadline of that peer's next probes.
+ * stops gets a {@link TrafficProbe}. Each late heartbeat or response, and so each false suspicion, lengthens that peer's next deadlines.
  *
  * <p>A link that works in one direction only fails at both ends, because heartbeats say whether their receiver's are overdue.
  */
@@ -40,6 +40,9 @@ public final class FailureDetector {
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long NOTABLE_SYNC_NANOS = MILLISECONDS.toNanos(50);
     private static final int NOTABLE_LOOP_DELAY_MILLIS = 20;
+
+    /** A renewal has 1.13 s at a TTL of 2 s, which must cover the tolerated stall and the view change. */
+    private static final long MAX_SUSPECT_DELAY_NANOS = MILLISECONDS.toNanos(350);
 
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
     private static final int POLLS_PER_TICK = 8;
@@ -88,10 +91,6 @@ public final class FailureDetector {
 
         long lastPollNanos = lastTrafficNanos;
 
-        /** True from a timeout until the next heartbeat, which proves the suspicion false. */
-        boolean suspected;
-
-        long silenceStartNanos;
         long nextSendTick;
         long sentCapacityVersion;
 
@@ -238,10 +237,6 @@ public final class FailureDetector {
         if (peer.promisedNanos == tickNanos) {
             peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
         }
-        if (peer.suspected) {
-            peer.suspected = false;
-            peer.delay.addFalseSuspicion(nowNanos - peer.silenceStartNanos, nowNanos);
-        }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
         peer.probe.cancel();
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
@@ -300,7 +295,6 @@ public final class FailureDetector {
             // The downtime of a process is no sample of its delays, and its next run subscribes again.
             peer.promisedNanos = 0;
             peer.requestedNanos = 0;
-            peer.suspected = false;
             setFailed(peer, true, "it refused a connection");
         }
     }
@@ -367,12 +361,8 @@ public final class FailureDetector {
     }
 
     private void suspectPeer(Peer peer, String cause, long nowNanos) {
-        if (!peer.failed) {
-            long silenceNanos = Math.min(nowNanos - peer.lastHeartbeatNanos, nowNanos - peer.lastTrafficNanos);
-            peer.suspected = true;
-            peer.silenceStartNanos = nowNanos - silenceNanos;
-            setFailed(peer, true, cause + " after a silence of " + toMillis(silenceNanos) + " ms");
-        }
+        long silenceNanos = Math.min(nowNanos - peer.lastHeartbeatNanos, nowNanos - peer.lastTrafficNanos);
+        setFailed(peer, true, cause + " after a silence of " + toMillis(silenceNanos) + " ms");
     }
 
     private static boolean isProbed(Peer peer) {
@@ -436,9 +426,9 @@ public final class FailureDetector {
     }
 
     /**
-     * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. Delays
-     * that three quarters of the peers do not see, such as those of this node's start, do not count. The suspect's own delays
-     * count only once they have caused a false suspicion.
+     * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. Delays that
+     * three quarters of the peers do not see, such as those of this node's start, do not count. The suspect's own delays do,
+     * since a starved node reports itself.
      */
     private long computeToleratedStall(Peer suspect, long nowNanos) {
         long[] reportsNanos = peers.values().stream()
@@ -448,9 +438,11 @@ public final class FailureDetector {
                 .toArray();
         long limitNanos = reportsNanos.length == 0 ? Long.MAX_VALUE : reportsNanos[3 * reportsNanos.length / 4];
 
-        return Math.max(
-                Math.max(minStallNanos, suspect.delay.getToleratedSilenceNanos(nowNanos)),
-                STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos));
+        long typicalNanos = Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos);
+        // The measured delays of the suspect include the pauses of this node.
+        long suspectNanos = Math.min(
+                MAX_SUSPECT_DELAY_NANOS, suspect.delay.getCurrentNanos(nowNanos) - ownDelay.getCurrentNanos(nowNanos));
+        return Math.max(minStallNanos, STALL_TO_DELAY_RATIO * Math.max(typicalNanos, suspectNanos));
     }
 
     /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */

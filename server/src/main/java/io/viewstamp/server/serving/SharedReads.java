@@ -6,6 +6,7 @@ import io.viewstamp.replication.Replica;
 import io.viewstamp.server.transport.BackupState;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.codec.GetBatch;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +87,10 @@ public final class SharedReads {
 
     private void requestBackupStates() {
         if (replica.getReplica().getConfiguration().getQuorumSize() == 2) {
+            // One prompt response of a sick backup would slow all reads until the next choice.
+            List<String> sickBackups = replica.listSickBackups(channel.getNodeName());
             for (String node : replica.listReachablePeers()) {
-                if (channel.getCommonLevel(node) >= FeatureLevel.LINK_ROUNDS) {
+                if (!sickBackups.contains(node) && channel.getCommonLevel(node) >= FeatureLevel.LINK_ROUNDS) {
                     channel.sendMessage(node, ServingMessage.newBuilder().setGetBackupState(true));
                 }
             }
