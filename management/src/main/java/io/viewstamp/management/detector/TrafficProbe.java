@@ -18,13 +18,17 @@ final class TrafficProbe {
     private long busyPollCount;
     private boolean pending;
     private boolean probedBefore;
+
+    /** What arrives before the response may have been sent before the peer stopped, so the next gap needs a probe too. */
+    private boolean unanswered;
+
     private long startNanos;
     private long ownDelayNanos;
 
     /** Returns true if a probe is to be sent now. */
     boolean onPoll(Traffic traffic, long nowNanos) {
-        boolean silent =
-                traffic == Traffic.AWAITED || (traffic == Traffic.NONE && busyPollCount >= MIN_BUSY_POLL_COUNT);
+        boolean silent = traffic == Traffic.AWAITED
+                || (traffic == Traffic.NONE && (unanswered || busyPollCount >= MIN_BUSY_POLL_COUNT));
         if (traffic == Traffic.RECEIVED) {
             busyPollCount++;
             cancel();
@@ -37,6 +41,7 @@ final class TrafficProbe {
         }
         pending = roundTrip.hasSample();
         probedBefore = true;
+        unanswered = true;
         startNanos = nowNanos;
         ownDelayNanos = 0;
         return true;
@@ -48,6 +53,7 @@ final class TrafficProbe {
 
     /** Returns by how much the response took longer than the link's round trip. */
     long recordResponse(long sentNanos, long nowNanos) {
+        unanswered = unanswered && sentNanos != startNanos;
         long sampleNanos = nowNanos - sentNanos;
         if (sampleNanos < 0) {
             return 0;

@@ -22,4 +22,10 @@ class TrafficProbeTest {
         assertThat(countProbes(RECEIVED, RECEIVED, RECEIVED, NONE, NONE)).isOne();
         assertThat(countProbes(NONE, AWAITED)).isOne();
     }
+
+    @Test
+    void probesAgainIfTrafficButNoResponseFollowsAProbe() {
+        assertThat(countProbes(RECEIVED, RECEIVED, RECEIVED, NONE, RECEIVED, NONE))
+                .isEqualTo(2);
+    }
 }

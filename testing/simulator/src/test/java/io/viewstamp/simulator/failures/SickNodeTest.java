@@ -264,32 +264,21 @@ class SickNodeTest extends ScriptedFailureTest {
         assertThat(leadership.isLeader()).isTrue();
     }
 
-    /** The primary chooses again each second while its backup is some milliseconds away, and the sick one's delay varies. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void readsOfThePrimaryNeverRelyOnASickBackup(int sickIndex) {
+    /** A backup whose delay varies can respond first by chance, and would then slow all reads until the next choice. */
+    @Test
+    void readsOfThePrimaryDoNotRelyOnASickBackupThatRespondsFirst() {
         startSettledCluster(3, NodeOptions.DEFAULT);
-        for (int step = 1; step <= 50; step++) {
-            int delayMillis = 2 * step;
-            backups.forEach(backup -> delayBackup(backup, delayMillis));
-            runLoad(List.of(client), 100, false);
-        }
-        delayBackup(backups.get(1 - sickIndex), 15);
-        injectFault(Fault.SLOW_DISK, backups.get(sickIndex));
-        ScriptedClient writer = new ScriptedClient(cluster, "writer");
-        writeRepeatedly(writer);
-        runLoad(List.of(client), 8_000, false);
+        String sickNode = backups.getFirst();
+        injectFault(Fault.SLOW_DISK, sickNode);
+        runWrites(4_000);
+        cluster.network.delayLink(backups.getLast(), primary, 30 * MILLISECOND, FAULT_NANOS);
+        long initialWriteCount = cluster.network.getWriteCount(primary, backups.getLast());
+        long initialSickWriteCount = cluster.network.getWriteCount(primary, sickNode);
 
-        assertThat(runLoad(List.of(client), 60_000, false)).allMatch(latencyMillis -> latencyMillis < 70);
-    }
+        runLoad(List.of(client), 3_000, false);
 
-    private void delayBackup(String backup, int delayMillis) {
-        cluster.network.delayLink(backup, primary, delayMillis * MILLISECOND, FAULT_NANOS);
-    }
-
-    private void writeRepeatedly(ScriptedClient writer) {
-        var _ = writer.namespace.putAsync("other", VALUE);
-        cluster.scheduler.schedule(100 * MILLISECOND, () -> writeRepeatedly(writer));
+        assertThat(cluster.network.getWriteCount(primary, sickNode) - initialSickWriteCount)
+                .isLessThan(cluster.network.getWriteCount(primary, backups.getLast()) - initialWriteCount);
     }
 
     private String findMostUsedBackup(List<ScriptedClient> callers) {
