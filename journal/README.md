@@ -73,6 +73,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [How a read is confirmed](decisions/read-rounds.md)
 - [Faults during a reconfiguration can give the faulty nodes a majority](decisions/reconfiguration-to-faulty-majority.md)
 - [Renewals pay per link](decisions/renewal-batches.md)
+- [What a renewal waits for between nodes](decisions/renewal-connections.md)
 - [Deadlines that survive a view change](decisions/renewal-records.md)
 - [The encoding of replication messages](decisions/replication-encoding.md)
 - [Replication: what the papers say, and where we depart from them](decisions/replication-protocol.md)

@@ -10,7 +10,7 @@ and three loops nearly every message was alone in its packet, and a link carries
 |---|---|
 | Start the note rounds of a loop together every 20 ms | It batches three hops, and not the forwarding. Its packets come on top of those of reads and writes, and every renewal waits, also in an idle cluster. |
 | One note round in flight per group | It batches nothing while a round trip is shorter than the interval between a group's renewals. |
-| The forwarding backup records the note itself, and so completes the quorum of three | It saves two hops for forwarded renewals only, and needs a new safety argument. |
+| The forwarding backup records the note itself, and so completes the quorum of three | It saves two hops for forwarded renewals only, and needs a new safety argument. It was [added later](renewal-connections.md#one-round-trip-for-a-forwarded-renewal). |
 | One confirmation per link, as for [reads](shared-reads.md) | Each backup must still record each note, so it saves only the confirmations' few bytes. |
 | **Delay the flush of the link** | It covers all four hops and changes no protocol. Under load a renewal leaves with another message, and costs no packet. |
 

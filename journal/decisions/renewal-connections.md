@@ -1,4 +1,4 @@
-# Renewals between nodes wait for nothing else
+# What a renewal waits for between nodes
 
 **Problem.** At a TTL of 2 s a renewal has 1.1 s. A review of 0.4.0 and the testers' overloads showed what it waited for between nodes, and what a late one caused:
 
@@ -41,6 +41,24 @@ The backup records the renewal, and forwards it with its epoch, view and incarna
 
 A forwarded renewal is no sign of a serving primary, because a backup receives renewals during an outage too. So it advances no record's clock, and replaces no probe.
 
+## Measurement
+
+In the simulator, 30 workers with a TTL of 2 s were spread over three members, and 10% of the packets between nodes were lost for 20 s. Each loss stalled its connection for a retransmission timeout, which is worse than real TCP.
+Each row has eight seeds, and the latencies are those of the renewals that came in time.
+
+| Variant | Renewal p50; p90; p99 (ms) | Lost grants, of 240 | The same, if all workers reach only one backup |
+|---|---|---|---|
+| Neither change | 154; 403; 689 | 24 | 90 |
+| Only the diversion | 126; 377; 651 | 3 | 61 |
+| Only one round trip | 107; 330; 630 | 7 | 50 |
+| Both | 79; 289; 572 | 1 | 53 |
+
+**The diversion is a weak remedy for packet loss.** Once diverted, a message has only the renewal connection, which loses packets too. A note then still has two backups, and a forwarded renewal has its client's
+repetition on another member, which the last column lacks. Sending diverted messages on both connections would cover that, but double them on every overloaded node.
+
+On node processes, with the changes to the failure detector and the clients, the tester's script with 10% loss cost none of 9,000 grants in two runs, one of them with losses only between nodes. The separate effects of independent
+rounds, fewer repetitions and the longer wait of reads were not measured.
+
 ## What stays
 
 **The sync after repeated view changes.** The renewal of a session with an [idle mark](session-expiry.md) still waits for a log entry. That concerns the sessions that miss the first 40% of the shortest TTL in a view, and all
@@ -71,4 +89,11 @@ An earlier [experiment](../experiments/request-path-skeleton.md) gave ticks, pro
 | Of that, recording notes and answering confirmed renewals | 1.4 | 2.9 |
 | Ticks of groups | 1.7 | 2.4 |
 
-The first column has a fifth of its samples in the compiler. No method of hosting or replication has 1% by itself. Two cuts were made: a note no longer wakes its backup, and a forwarded renewal needs no note.
+The first column has a fifth of its samples in the compiler. A later profile of that workload, warm and with all changes to the nodes, gave 3.5% to all renewal logic and 1.9% to ticks, against 22% for `send` and 11% for the WAL's thread.
+So halving the CPU time has to come from packets. Only the cheap cuts were made here, and their effect is below the noise of a benchmark:
+
+| Cut | Before | After |
+|---|---|---|
+| Messages between nodes for a forwarded renewal | 6 | 2 |
+| Note rounds for 20 renewals, five per TTL | 20, and a probe for each quarter of the TTL | 20 |
+| Ticks of a backup per minute, with one session of a TTL of 4 s | 90 | Under 10 |
