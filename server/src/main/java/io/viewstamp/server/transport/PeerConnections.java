@@ -183,7 +183,12 @@ final class PeerConnections {
                 || message.getResponse().hasRenewSessions()) {
             sendEncodedFrame(selectRenewalLink(node, message.hasForwardedRequest()), groupId, true);
         } else {
-            sendEncodedFrame(getLink(node, Purpose.REPLICATION), groupId, false);
+            PeerLink link = getLink(node, Purpose.REPLICATION);
+            sendEncodedFrame(link, groupId, false);
+            if (message.hasLinkProbe()) {
+                // The delay of a node with many busy peers must not count as sickness.
+                link.requestFlush();
+            }
         }
     }
 

@@ -9,6 +9,8 @@ import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.Message;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.EventLoop;
@@ -39,6 +41,7 @@ class DuplexConnectionTest implements Network {
     private final class MockConnection implements Connection {
         final ConnectionHandler handler;
         final List<byte[]> frames = new ArrayList<>();
+        int flushedFrameCount;
         boolean isWritable = true;
         boolean isClosed;
 
@@ -76,7 +79,9 @@ class DuplexConnectionTest implements Network {
         }
 
         @Override
-        public void flush() {}
+        public void flush() {
+            flushedFrameCount = frames.size();
+        }
 
         @Override
         public boolean isWritable() {
@@ -269,6 +274,27 @@ class DuplexConnectionTest implements Network {
         runSweeps(1);
         assertThat(opened.frames.getLast())
                 .isEqualTo(ByteBuffer.allocate(Long.BYTES).putLong(1).array());
+    }
+
+    @Test
+    void probesAndViewChangesOvertakeTheWritesThatWait() {
+        Loop loop = transport.getReplicaLoops().getFirst();
+        MockConnection last = null;
+        String node = null;
+        for (int index = 0; index < 2 * LinkFlusher.MAX_BURST_WRITES; index++) {
+            node = "peer" + index;
+            last = acceptConnection(node);
+            transport.sendReplicationMessage(loop, node, 1, new Envelope(1, 1, 1, new Message.ConfirmView(1)));
+        }
+        runtime.advanceTime(0);
+        assertThat(last.flushedFrameCount).isLessThan(last.frames.size());
+
+        last.receiveProbe();
+        assertThat(last.flushedFrameCount).isEqualTo(last.frames.size());
+
+        transport.sendReplicationMessage(loop, node, 1, new Envelope(1, 1, 1, new Message.StartViewChange()));
+        runtime.advanceTime(0);
+        assertThat(last.flushedFrameCount).isEqualTo(last.frames.size());
     }
 
     @Test
