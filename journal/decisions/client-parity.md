@@ -31,9 +31,9 @@ The three clients already opened a standby connection after half a second, which
 
 ## What only Java does
 
-These were built for thousands of clients or for slow links. The other clients were not measured under either.
+These were built for thousands of clients. The other clients were not measured with as many. [Their renewals and transfers](native-client-renewals.md) have their own entry.
 
 - It waits 5 to 20 s for the next standby connection after a failover. The others open it after half a second.
 - A spread client leaves a member that stays slow without being sick.
-- A renewal behind a bulk transfer gets a connection of its own.
-- It keeps all attempts of a call open. The others abandon an attempt when they move, except for the duplicate of a renewal.
+- It renews all sessions of a namespace in one request.
+- It keeps all attempts of a call open. The others abandon an attempt when they move, and close a connection that goes on transferring it.

@@ -20,7 +20,7 @@ test("single results do not reset the backoff", () => {
     control.recordResult(now);
     control.recordRefusal(now, now, 0, 1);
   }
-  assert.equal(control.allowsAttempt(now + 250, 0), false);
+  assert.equal(control.allowsAttempt(now + 125, 0), false);
 });
 
 test("the progress of a transfer is no stall", () => {
@@ -38,4 +38,15 @@ test("the window counts expected responses", () => {
     call.node = {};
   }
   assert.equal(queue.inFlightCount, 16);
+});
+
+test("only a backlog sheds a call that is too late for its response", () => {
+  const queue = new CallQueue();
+  queue.recordResult({ body: [], sendTime: 0 }, 0, 100);
+  const call = { body: [], requestNumber: 0, startTime: 0, deadline: 10_000 };
+  queue.addCall(call);
+  assert.equal(queue.shouldShed(call, 9700), false);
+  for (let count = 0; count < 10; count++) queue.addCall({ body: [] });
+  assert.equal(queue.shouldShed(call, 9000), false);
+  assert.equal(queue.shouldShed(call, 9700), true);
 });

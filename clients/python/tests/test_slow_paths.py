@@ -85,6 +85,7 @@ class FakeNode:
         self.value = b""
         self.tasks = set()
         self.connection_count = 0
+        self.read_count = 0
         # Before the first response to a read, as after a lost packet.
         self.silence_seconds = 0
         # Returns True for a put that gets OVERLOADED.
@@ -129,6 +130,7 @@ class FakeNode:
         elif request.HasField("renew_sessions"):
             response.renew_sessions.ttl_millis.append(60_000)
         elif request.HasField("range"):
+            self.read_count += 1
             response.range.key_values.add(key=b"key", value=self.value)
         elif command.HasField("put") and self.is_refused(request):
             response.failure.code = proto.OVERLOADED
@@ -191,6 +193,16 @@ def test_burst_of_gets_costs_no_grant_and_blocks_no_later_call(loop):
             return await count_successes([namespace.put("key", "v")]), list(losses)
 
     assert loop.run_until_complete(run_client()) == (1, [])
+
+
+def test_large_responses_limit_the_reads_in_flight(loop):
+    async def run_client():
+        async with start_group(node_count=1) as (namespace, nodes):
+            nodes[0].value = bytes(100_000)
+            success_count = await count_successes(namespace.get("key") for _ in range(1000))
+            return nodes[0].read_count - success_count
+
+    assert loop.run_until_complete(run_client()) <= (1 << 20) // 100_000 + 1
 
 
 def test_large_put_succeeds_on_a_slow_link(loop):
@@ -262,3 +274,17 @@ def test_lasting_overload_adds_less_than_a_fifth_of_attempts(loop):
     loop.run_until_complete(run_client())
     assert counts["calls"] > 100 * 60 / 2
     assert counts["attempts"] < 1.2 * counts["calls"]
+
+
+def test_open_loop_beyond_the_link_keeps_its_goodput(loop):
+    """The link carries 10 puts per second, and the application starts 30."""
+
+    async def run_client():
+        async with start_group(bytes_per_second=1_000_000, node_count=1) as (namespace, _):
+            puts = []
+            while loop.time() < 60:
+                puts.append(asyncio.ensure_future(namespace.put("key", bytes(100_000))))
+                await asyncio.sleep(1 / 30)
+            return await count_successes(puts)
+
+    assert loop.run_until_complete(run_client()) > 0.8 * 10 * 60

@@ -81,7 +81,7 @@ def test_overload_pauses_for_the_delay_and_halves_the_writes_in_flight(queue):
         queue.record_overload(call, now=0, delay_seconds=1)
         queue.retry_call(call)
     assert send_writes(queue, now=0.99) == []
-    assert len(send_writes(queue, now=1.005)) == 512
+    assert len(send_writes(queue, now=1.005)) == 64
 
 
 def test_writes_behind_a_refused_one_are_certain_after_an_eviction(queue):

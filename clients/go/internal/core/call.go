@@ -64,9 +64,10 @@ type Call struct {
 	channel *Channel
 	queue   *callQueue
 	// The encoded Command of a numbered write, or else the encoded Request.
-	body     []byte
-	deadline time.Duration
-	isDone   bool
+	body      []byte
+	startTime time.Duration
+	deadline  time.Duration
+	isDone    bool
 	// Removes the call from its context.
 	stopCancellation func() bool
 	// Runs after Done is closed.
@@ -95,7 +96,7 @@ type Call struct {
 
 // newCall runs without the pool's mutex. It copies message, so the caller may reuse its buffers.
 func newCall(ctx context.Context, channel *Channel, queue *callQueue, message proto.Message, options CallOptions) *Call {
-	call := &Call{Done: make(chan struct{}), Group: options.Group, channel: channel, queue: queue, deadline: never}
+	call := &Call{Done: make(chan struct{}), Group: options.Group, channel: channel, queue: queue, startTime: getTime(), deadline: never}
 	var err error
 	if call.body, err = proto.Marshal(message); err != nil {
 		call.Failure = newFailure(wire.FailureCode_INVALID_ARGUMENT, "cannot encode the request: %v", err)

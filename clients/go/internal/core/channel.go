@@ -238,6 +238,11 @@ func (c *Channel) sendCalls() {
 	if c.writes.first != nil && c.writes.clientID == 0 && !c.isRegistering {
 		c.startRegistration(createRegistration())
 	}
+	for _, queue := range c.queues {
+		for call := queue.findCallToShed(now); call != nil; call = queue.findCallToShed(now) {
+			c.failCalls([]*Call{call}, c.createTimeoutFailure(context.DeadlineExceeded))
+		}
+	}
 	isProbed := c.selector.isProbed(member, now)
 	for _, queue := range []*callQueue{&c.urgentCalls, &c.reads} {
 		for call := queue.findSendable(now); call != nil; call = queue.findSendable(now) {

@@ -22,6 +22,9 @@ const (
 	unusedTimeout = time.Minute
 	// minLateDelay exceeds the usual pause of a healthy node, and its backlog after a failover, which pings would lengthen.
 	minLateDelay = 40 * time.Millisecond
+	// The usual latency of results lengthens that delay. One above maxUsualLatency is a stall, and is ignored.
+	maxUsualLatency  = 150 * time.Millisecond
+	peakDecayPercent = 98
 
 	// A connection counts as transferring for transferMemory after its progress.
 	transferMemory = time.Second
@@ -72,6 +75,7 @@ type node struct {
 	attemptIndex     int
 	pingTime         time.Duration
 	roundTripTime    time.Duration
+	peakLatency      time.Duration
 	abandonedBytes   int
 	abandonedSince   time.Duration
 }
@@ -150,7 +154,7 @@ func (n *node) sendMessage(request *wire.Request) {
 
 // getLateDelay returns the time after which a response counts as late.
 func (n *node) getLateDelay() time.Duration {
-	return max(minLateDelay, 3*n.roundTripTime)
+	return max(minLateDelay, 3*n.roundTripTime, n.peakLatency*3/2)
 }
 
 func (n *node) getLastReceiveTime() time.Duration {
@@ -169,7 +173,9 @@ func (n *node) isTransferring(now time.Duration) bool {
 }
 
 func (n *node) recordResult(sendTime, now time.Duration) {
-	if now-sendTime > backlogDelay {
+	if latency := now - sendTime; latency < maxUsualLatency {
+		n.peakLatency = max(latency, n.peakLatency*peakDecayPercent/100)
+	} else if latency > backlogDelay {
 		n.connection.progressTime.Store(int64(now))
 	}
 }

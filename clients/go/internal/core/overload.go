@@ -3,17 +3,18 @@ package core
 import "time"
 
 const (
-	maxWindow = 1024
+	firstWindow = 128
+	maxWindow   = 1024
 
 	firstOverloadBackoff = 5 * time.Millisecond
-	maxOverloadBackoff   = time.Second
-	maxBackoffLevel      = 8
+	maxOverloadBackoff   = 500 * time.Millisecond
+	maxBackoffLevel      = 7
 	// Each of these halves the backoff. So a lasting overload refuses one attempt in nine.
 	resultsPerLevel = 8
 	timePerLevel    = 2 * time.Second
 
 	// For slowGrowthTime after a refusal, a result adds only slowGrowth to the window.
-	slowGrowthTime = 5 * time.Second
+	slowGrowthTime = 2 * time.Second
 	slowGrowth     = 1.0 / 16
 )
 

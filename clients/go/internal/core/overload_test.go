@@ -23,7 +23,7 @@ func TestSingleResultsDoNotResetTheBackoff(t *testing.T) {
 		control.recordResult(now)
 		control.recordRefusal(now, now, 0, 1)
 	}
-	if pause := control.pausedUntil - now; pause < 250*time.Millisecond {
-		t.Errorf("pause=%v while every second attempt is refused, expected at least 250ms", pause)
+	if pause := control.pausedUntil - now; pause < 125*time.Millisecond {
+		t.Errorf("pause=%v while every second attempt is refused, expected at least 125ms", pause)
 	}
 }

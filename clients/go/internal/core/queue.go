@@ -7,6 +7,10 @@ const (
 	minStallTimeout = 500 * time.Millisecond
 	maxStallTimeout = 30 * time.Second
 	stallMemory     = 30 * time.Second
+
+	// A backlog sheds a call that has fewer round trips left, in the last part of its timeout.
+	minRemainingRoundTrips = 4
+	shedTimeoutDivisor     = 4
 )
 
 // callQueue lists the unfinished calls of one kind in the order of their start, and limits how many are in flight.
@@ -15,11 +19,14 @@ type callQueue struct {
 	// All calls before this one are in flight. nil stands for the end.
 	cursor *Call
 
+	callCount     int
 	inFlightCount int
 	// Of requests.
 	inFlightBytes int
 	byteWindow    byteWindow
 	overload      overloadControl
+	// That of the latest result.
+	roundTripTime time.Duration
 
 	// Since when the current member has owed this queue a response. The wait continues across calls that are
 	// abandoned, so that short timeouts do not hide a stall, but it excludes the time without an attempt in flight.
@@ -30,10 +37,11 @@ type callQueue struct {
 }
 
 func newCallQueue() callQueue {
-	return callQueue{overload: overloadControl{window: maxWindow}, waitingSince: never}
+	return callQueue{overload: overloadControl{window: firstWindow}, waitingSince: never}
 }
 
 func (q *callQueue) addCall(call *Call) {
+	q.callCount++
 	call.previous, call.next, call.isQueued = q.last, nil, true
 	if q.last == nil {
 		q.first = call
@@ -47,6 +55,7 @@ func (q *callQueue) addCall(call *Call) {
 }
 
 func (q *callQueue) removeCall(call *Call) {
+	q.callCount--
 	if q.cursor == call {
 		q.cursor = call.next
 	}
@@ -80,6 +89,18 @@ func (q *callQueue) findSendable(now time.Duration) *Call {
 		q.cursor = q.cursor.next
 	}
 	return q.cursor
+}
+
+// findCallToShed returns the sendable call if it is too late for its response, or nil. A backlog that outlasts the
+// timeout would otherwise send only such calls.
+func (q *callQueue) findCallToShed(now time.Duration) *Call {
+	call := q.findSendable(now)
+	// A numbered write other than the first would leave a gap.
+	if call == nil || q.callCount <= 3*(q.inFlightCount+1) || (call.number != 0 && call != q.first) ||
+		call.deadline-now >= min(minRemainingRoundTrips*q.roundTripTime, (call.deadline-call.startTime)/shedTimeoutDivisor) {
+		return nil
+	}
+	return call
 }
 
 func (q *callQueue) recordAttemptStart(call *Call, now time.Duration) {
@@ -134,6 +155,7 @@ func (q *callQueue) getStallTimeout(now time.Duration) time.Duration {
 func (q *callQueue) recordResult(call *Call, responseBytes int, now time.Duration) {
 	q.byteWindow.recordResult(now, len(call.body), responseBytes)
 	q.overload.recordResult(now)
+	q.roundTripTime = now - call.sendTime
 }
 
 // recordOverload follows the end of the refused attempt of call.

@@ -94,3 +94,19 @@ func TestWindowCountsExpectedResponses(t *testing.T) {
 		t.Errorf("inFlightCount=%d before the first response", queue.inFlightCount)
 	}
 }
+
+func TestOnlyABacklogShedsACallThatIsTooLateForItsResponse(t *testing.T) {
+	queue, now := newCallQueue(), getTime()
+	queue.recordResult(&Call{sendTime: now - 100*time.Millisecond}, 0, now)
+	late := &Call{startTime: now - 10*time.Second, deadline: now + 300*time.Millisecond}
+	queue.addCall(late)
+	if queue.findCallToShed(now) != nil {
+		t.Error("a queue without a backlog has shed its call")
+	}
+	for range 10 {
+		queue.addCall(&Call{deadline: never})
+	}
+	if queue.findCallToShed(now-time.Second) != nil || queue.findCallToShed(now) != late {
+		t.Error("a backlog must shed a call with less than four round trips left, and no other")
+	}
+}

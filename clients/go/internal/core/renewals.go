@@ -18,11 +18,10 @@ const (
 )
 
 type renewal struct {
-	request                *wire.RenewSessionsRequest
-	onResponse             func(*wire.RenewSessionsResponse)
-	dueTime, nextDueTime   time.Duration
-	followsAcknowledgement bool
-	isHedged               bool
+	request              *wire.RenewSessionsRequest
+	onResponse           func(*wire.RenewSessionsResponse)
+	dueTime, nextDueTime time.Duration
+	isHedged             bool
 }
 
 type renewalAttempt struct {
@@ -74,7 +73,7 @@ func (r *Renewer) StartRenewal(request *wire.RenewSessionsRequest, lateness time
 		dueTime = max(dueTime, r.current.dueTime+1)
 		r.current.nextDueTime = dueTime
 	}
-	r.current = &renewal{request: request, onResponse: onResponse, dueTime: dueTime, nextDueTime: never, followsAcknowledgement: r.current == nil}
+	r.current = &renewal{request: request, onResponse: onResponse, dueTime: dueTime, nextDueTime: never}
 	r.unacknowledgedSince, r.retryTime = min(r.unacknowledgedSince, dueTime), 0
 	r.poll()
 }
@@ -116,6 +115,10 @@ func (r *Renewer) findCurrentAttempt() *renewalAttempt {
 	return nil
 }
 
+func (r *Renewer) hasOpenAttempt(n *node) bool {
+	return slices.ContainsFunc(r.attempts, func(attempt *renewalAttempt) bool { return attempt.node == n })
+}
+
 func (r *Renewer) poll() {
 	c, now := r.channel, getTime()
 	if r.current == nil || c.group != r.group || c.pool.isClosed {
@@ -139,16 +142,18 @@ func (r *Renewer) poll() {
 	r.timer.Reset(max(nextTime-now, renewalPollInterval))
 }
 
-// hedgeAttempt hedges a renewal that follows a late one only if its member is silent.
+// hedgeAttempt adds no attempt to a connection with an unanswered renewal, so uniform slowness causes few hedges.
 func (r *Renewer) hedgeAttempt(late *node, now time.Duration) {
 	late.pingIfSilent(now, r.ttl/lateDivisor)
-	if r.current.isHedged || (!r.current.followsAcknowledgement && late.isResponsive(now)) {
+	if r.current.isHedged {
 		return
 	}
 	selector, target := r.channel.selector, late
 	if other := r.selectNode(now, late); other != nil {
-		r.current.isHedged, target = true, other
-		r.sendAttempt(other, now)
+		if target = other; !r.hasOpenAttempt(other) {
+			r.current.isHedged = true
+			r.sendAttempt(other, now)
+		}
 	} else {
 		selector.selectMember(now, late)
 	}
@@ -169,7 +174,7 @@ func (r *Renewer) selectNode(now time.Duration, excluded *node) *node {
 		if !n.isResponsive(now) || now < m.avoidedUntil || m.shouldBeLeft() {
 			rank += 4
 		}
-		if slices.ContainsFunc(r.attempts, func(attempt *renewalAttempt) bool { return attempt.node == n }) {
+		if r.hasOpenAttempt(n) {
 			rank += 2
 		}
 		if n.isTransferring(now) {

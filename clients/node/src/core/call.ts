@@ -72,6 +72,7 @@ export class Call implements ResponseHandler {
   body: Uint8Array;
   /** The only group that may get the call. The first response sets it. */
   group: Group | undefined;
+  startTime = 0;
   deadline = Infinity;
   /** Undefined once the call has a result. */
   listener: CallListener | undefined;

@@ -91,7 +91,8 @@ export class Channel {
     return new Promise((resolve, reject) => {
       call.listener = { resolve, reject };
       call.group = group;
-      if (timeoutMs !== undefined) call.deadline = getTime() + timeoutMs;
+      call.startTime = getTime();
+      if (timeoutMs !== undefined) call.deadline = call.startTime + timeoutMs;
       if (signal) {
         const abortCall = (): void =>
           this.#failCalls([call], this.#createWaitError(`aborted (${getMessage(signal.reason)})`, signal.reason));
@@ -306,7 +307,9 @@ export class Channel {
       while (!isProbed || queue.inFlightCount === 0) {
         const call = queue.takeSendable(now);
         if (!call) break;
-        if (member.featureLevel >= call.minFeatureLevel) {
+        if (queue.shouldShed(call, now)) {
+          this.#failCalls([call], this.#createWaitError("timed out"));
+        } else if (member.featureLevel >= call.minFeatureLevel) {
           call.sendAttempt(member, group, now);
         } else {
           const message = `keyHashing needs feature_level=${call.minFeatureLevel}, but node ${member.address} has ${member.featureLevel}`;

@@ -19,6 +19,9 @@ const RESTART_DELAY_MS = 1000;
 const UNUSED_TIMEOUT_MS = 60_000;
 /** Exceeds the usual pause of a healthy node, and its backlog after a failover, which pings would lengthen. */
 const MIN_LATE_DELAY_MS = 40;
+/** The usual latency of results lengthens that delay. A longer one is a stall, and is ignored. */
+const MAX_USUAL_LATENCY_MS = 150;
+const PEAK_DECAY = 0.98;
 /** A connection counts as transferring for this time after its progress. */
 const TRANSFER_MEMORY_MS = 1000;
 /** The time of one segment on the slowest link on which a transfer is not taken for silence. */
@@ -68,6 +71,7 @@ export class Node implements ConnectionListener {
   #failureCount = 0;
   #pingTime = 0;
   #roundTripMs = 0;
+  #peakLatencyMs = 0;
   #abandonedBytes = 0;
   #abandonedSince = 0;
 
@@ -137,7 +141,7 @@ export class Node implements ConnectionListener {
 
   /** Returns the time after which a response counts as late. */
   getLateDelay(): number {
-    return Math.max(MIN_LATE_DELAY_MS, 3 * this.#roundTripMs);
+    return Math.max(MIN_LATE_DELAY_MS, 3 * this.#roundTripMs, 1.5 * this.#peakLatencyMs);
   }
 
   getProgressTime(): number {
@@ -149,7 +153,9 @@ export class Node implements ConnectionListener {
   }
 
   recordResult(sendTime: number, now: number): void {
-    if (this.connection && now - sendTime > BACKLOG_DELAY_MS) this.connection.progressTime = now;
+    const latencyMs = now - sendTime;
+    if (latencyMs < MAX_USUAL_LATENCY_MS) this.#peakLatencyMs = Math.max(latencyMs, this.#peakLatencyMs * PEAK_DECAY);
+    if (this.connection && latencyMs > BACKLOG_DELAY_MS) this.connection.progressTime = now;
   }
 
   /** Returns the silence that a slow link explains. */

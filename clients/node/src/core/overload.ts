@@ -1,19 +1,20 @@
 import { computeBackoff } from "../waiting.js";
 
+const FIRST_WINDOW = 128;
 const MAX_WINDOW = 1024;
 const FIRST_BACKOFF_MS = 5;
-const MAX_BACKOFF_MS = 1000;
-const MAX_BACKOFF_LEVEL = 8;
+const MAX_BACKOFF_MS = 500;
+const MAX_BACKOFF_LEVEL = 7;
 // Each of these halves the backoff. So a lasting overload refuses one attempt in nine.
 const RESULTS_PER_LEVEL = 8;
 const MS_PER_LEVEL = 2000;
 // For this time after a refusal, a result adds only this part of a call to the window.
-const SLOW_GROWTH_MS = 5000;
+const SLOW_GROWTH_MS = 2000;
 const SLOW_GROWTH = 1 / 16;
 
 /** The reaction of a queue to refusals: a pause, and fewer calls in flight. */
 export class OverloadControl {
-  #window = MAX_WINDOW;
+  #window = FIRST_WINDOW;
   #pauseStartTime = -Infinity;
   #pausedUntil = 0;
   #backoffLevel = 0;

@@ -6,6 +6,9 @@ import { OverloadControl } from "./overload.js";
 const MIN_STALL_TIMEOUT_MS = 500;
 const MAX_STALL_TIMEOUT_MS = 30_000;
 const STALL_MEMORY_MS = 30_000;
+// A backlog sheds a call that has fewer round trips left, in the last part of its timeout.
+const MIN_REMAINING_ROUND_TRIPS = 4;
+const SHED_TIMEOUT_FRACTION = 0.25;
 
 /** A linked list of the unfinished calls of one kind, in the order of their start. It limits how many are in flight. */
 export class CallQueue {
@@ -14,6 +17,9 @@ export class CallQueue {
   /** Of requests. */
   inFlightBytes = 0;
   #last: Call | undefined;
+  #callCount = 0;
+  /** That of the latest result. */
+  #roundTripMs = 0;
   /** All calls before this one are in flight. */
   #cursor: Call | undefined;
   readonly #byteWindow: ByteWindow;
@@ -32,6 +38,7 @@ export class CallQueue {
   }
 
   addCall(call: Call): void {
+    this.#callCount++;
     call.previous = this.#last;
     call.isQueued = true;
     if (this.#last) this.#last.next = call;
@@ -42,6 +49,7 @@ export class CallQueue {
 
   removeCall(call: Call): void {
     const { previous, next } = call;
+    this.#callCount--;
     if (this.#cursor === call) this.#cursor = next;
     if (previous) previous.next = next;
     else this.first = next;
@@ -69,6 +77,18 @@ export class CallQueue {
       return undefined;
     while (this.#cursor?.node) this.#cursor = this.#cursor.next;
     return this.#cursor;
+  }
+
+  /** A backlog that outlasts the timeout would send every call too late for its response. */
+  shouldShed(call: Call, now: number): boolean {
+    const remainingMs = call.deadline - now;
+    return (
+      remainingMs < MIN_REMAINING_ROUND_TRIPS * this.#roundTripMs &&
+      remainingMs < SHED_TIMEOUT_FRACTION * (call.deadline - call.startTime) &&
+      this.#callCount > 3 * (this.inFlightCount + 1) &&
+      // A numbered write other than the first would leave a gap.
+      (call.requestNumber === 0 || call === this.first)
+    );
   }
 
   recordAttemptStart(call: Call, now: number): void {
@@ -110,6 +130,7 @@ export class CallQueue {
   recordResult(call: Call, responseBytes: number, now: number): void {
     this.#byteWindow.recordResult(now, call.body.length, responseBytes);
     this.#overload.recordResult(now);
+    this.#roundTripMs = now - call.sendTime;
   }
 
   /** Follows the end of the refused attempt of `call`. */

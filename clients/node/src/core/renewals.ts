@@ -18,7 +18,6 @@ interface Renewal {
   readonly createRequest: (delayMillis: number) => RequestBody;
   readonly onResponse: (response: RenewSessionsResponse) => void;
   readonly dueTime: number;
-  readonly followsAcknowledgement: boolean;
   nextDueTime: number;
   isHedged: boolean;
 }
@@ -65,7 +64,6 @@ export class Renewer {
       createRequest,
       onResponse,
       dueTime,
-      followsAcknowledgement: !previous,
       nextDueTime: Infinity,
       isHedged: false,
     };
@@ -114,17 +112,17 @@ export class Renewer {
     );
   }
 
-  /** A renewal that follows a late one is hedged only if its member is silent. */
+  /** No hedge joins an unanswered renewal, so uniform slowness causes few. */
   #hedgeAttempt({ renewal, node }: Attempt, now: number): void {
     const { members } = this.#group;
     node.pingIfSilent(now, this.#ttlMs / LATE_DIVISOR);
-    if (renewal.isHedged || (!renewal.followsAcknowledgement && node.isResponsive(now))) return;
+    if (renewal.isHedged) return;
     const other = this.#selectNode(now, node);
-    if (other) {
+    if (!other) {
+      members.selectMember(now, node);
+    } else if (!this.#hasOpenAttempt(other)) {
       renewal.isHedged = true;
       this.#sendAttempt(renewal, other, now);
-    } else {
-      members.selectMember(now, node);
     }
     const target = other ?? node;
     if (members.listNodes().length === 1 || target.isTransferring(now)) target.openRenewalConnection(now);
@@ -133,16 +131,19 @@ export class Renewer {
   /** Any ready connection qualifies, so no retry delay or suspicion delays a renewal. */
   #selectNode(now: number, excluded?: Node): Node | undefined {
     const { members } = this.#group;
-    const unansweredNodes = new Set([...this.#attempts].map(({ node }) => node));
     const getRank = (node: Node): number =>
       4 * Number(members.isSuspected(node, now)) +
-      2 * Number(unansweredNodes.has(node)) +
+      2 * Number(this.#hasOpenAttempt(node)) +
       Number(node.isTransferring(now));
     return members
       .listPreferredNodes(now)
       .map((node) => node.getRenewalNode())
       .filter((node) => node.isReady && node !== excluded)
       .sort((left, right) => getRank(left) - getRank(right))[0];
+  }
+
+  #hasOpenAttempt(node: Node): boolean {
+    return [...this.#attempts].some((attempt) => attempt.node === node);
   }
 
   #sendAttempt(renewal: Renewal, node: Node, now: number): Attempt {

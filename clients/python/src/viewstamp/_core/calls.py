@@ -17,6 +17,10 @@ _MIN_STALL_SECONDS = 0.5
 _MAX_STALL_SECONDS = 30
 _STALL_MEMORY_SECONDS = 30
 
+# A backlog sheds a call that has fewer round trips left, in the last part of its timeout.
+_MIN_REMAINING_ROUND_TRIPS = 4
+_SHED_TIMEOUT_FRACTION = 0.25
+
 
 class Call:
     """One operation across all its attempts, of which at most one is awaited at a time."""
@@ -30,6 +34,7 @@ class Call:
         "request",
         "send_time",
         "size",
+        "start_time",
     )
 
     is_stream = False
@@ -40,6 +45,7 @@ class Call:
         # If not 0, no other group may get the call. After a response, the group that has sent it.
         self.group_id = group_id
         self.size = 0
+        self.start_time = 0.0
         # The node, request id and start of the awaited attempt.
         self.node: Node | None = None
         self.attempt_id = 0
@@ -123,6 +129,9 @@ class CallQueue:
         self.in_flight_count = 0
         # Of requests.
         self.in_flight_bytes = 0
+        # The calls that `take_sendable` has shed. Its caller must fail them.
+        self.shed_calls: list[Call] = []
+        self._round_trip_seconds = 0.0
         self.overload = OverloadControl()
         # Since when the current member has owed this queue a response. The wait continues across
         # abandoned calls, but it excludes the time without an attempt in flight.
@@ -135,6 +144,7 @@ class CallQueue:
         self._stall_expiry = 0.0
 
     def add_call(self, call: Call) -> None:
+        call.start_time = clock.get_time()
         self.calls[call] = None
         self._unsent.append(call)
 
@@ -155,7 +165,12 @@ class CallQueue:
                 self._unsent.popleft()
             elif call.is_abandoned():
                 self.remove_call(call)
-            elif self._has_capacity(call, now):
+            elif not self._has_capacity(call, now):
+                break
+            elif self._should_shed(call, now):
+                self.remove_call(call)
+                self.shed_calls.append(call)
+            else:
                 if not self.in_flight_count:
                     self._waiting_since += max(0, now - self._idle_since)
                 self.in_flight_count += 1
@@ -163,8 +178,6 @@ class CallQueue:
                 call.send_time = now
                 self._waiting_since = min(self._waiting_since, now)
                 return self._unsent.popleft()
-            else:
-                break
         return None
 
     def record_attempt_end(self, call: Call) -> None:
@@ -200,6 +213,7 @@ class CallQueue:
     def record_result(self, call: Call, response_bytes: int, now: float) -> None:
         self._byte_window.record_result(now, call.size, response_bytes)
         self.overload.record_result(now)
+        self._round_trip_seconds = now - call.send_time
 
     def record_overload(self, call: Call, now: float, delay_seconds: float) -> None:
         """Follows the end of the refused attempt of `call`."""
@@ -207,6 +221,14 @@ class CallQueue:
 
     def _get_stall_seconds(self, now: float) -> float:
         return self._stall_seconds if now < self._stall_expiry else _MIN_STALL_SECONDS
+
+    def _should_shed(self, call: Call, now: float) -> bool:
+        """A backlog that outlasts the timeout would send every call too late for its response."""
+        return (
+            call.deadline - now < _MIN_REMAINING_ROUND_TRIPS * self._round_trip_seconds
+            and call.deadline - now < _SHED_TIMEOUT_FRACTION * (call.deadline - call.start_time)
+            and len(self.calls) > 3 * (self.in_flight_count + 1)
+        )
 
     def _has_capacity(self, call: Call, now: float) -> bool:
         if not self.overload.allows_attempt(now, self.in_flight_count):

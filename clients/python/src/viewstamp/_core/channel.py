@@ -273,6 +273,9 @@ class Channel:
                 call.attempt_id = member.send_request(
                     request, partial(self._on_response, queue, call, member)
                 )
+            if queue.shed_calls:
+                shed_calls, queue.shed_calls = queue.shed_calls, []
+                self._fail_calls(shed_calls, proto.UNAVAILABLE, self._describe_timeout())
 
     def _refuse_key_hashing(self, call: Call, member: Node) -> None:
         self._writes.record_attempt_end(call)
@@ -344,11 +347,15 @@ class Channel:
                 self._member.ping_if_silent(now, late_seconds)
         self._send_calls()
 
+    def _describe_timeout(self) -> str:
+        return f"timeout elapsed for namespace {self.namespace!r}: {self.describe_problem()}"
+
     def _expire_calls(self, now: float) -> None:
         calls = [call for queue in self._queues for call in queue.calls]
-        message = f"timeout elapsed for namespace {self.namespace!r}: {self.describe_problem()}"
         self._fail_calls(
-            [call for call in calls if call.deadline <= now], proto.UNAVAILABLE, message
+            [call for call in calls if call.deadline <= now],
+            proto.UNAVAILABLE,
+            self._describe_timeout(),
         )
         deadlines = (call.deadline for call in calls if call.deadline > now)
         # A scan of a long queue must not take most of the loop's time.

@@ -33,6 +33,9 @@ _STREAM_PING_TIMEOUT_SECONDS = 0.4
 _PING_TIMEOUT_SECONDS = 3
 # Exceeds the usual pause of a healthy node, and its backlog after a failover.
 _MIN_LATE_SECONDS = 0.04
+# The usual latency of results lengthens that time. A longer one is a stall, and is ignored.
+_MAX_USUAL_LATENCY_SECONDS = 0.15
+_PEAK_DECAY = 0.98
 # A connection counts as transferring for this time after its progress.
 _TRANSFER_MEMORY_SECONDS = 1
 # The time of one segment on the slowest link on which a transfer is not taken for silence.
@@ -180,6 +183,7 @@ class Node:
         self._abandoned_since = 0.0
         self._ping_time = 0.0
         self._round_trip_seconds = 0.0
+        self._peak_seconds = 0.0
         self._failure_count = 0
         self._next_connect_time = 0.0
 
@@ -232,7 +236,9 @@ class Node:
         return now - self.get_progress_time() < _TRANSFER_MEMORY_SECONDS
 
     def record_result(self, send_time: float, now: float) -> None:
-        if self._connection is not None and now - send_time > _BACKLOG_SECONDS:
+        if now - send_time < _MAX_USUAL_LATENCY_SECONDS:
+            self._peak_seconds = max(now - send_time, self._peak_seconds * _PEAK_DECAY)
+        elif self._connection is not None and now - send_time > _BACKLOG_SECONDS:
             self._connection.progress_time = now
 
     def get_transfer_seconds(self, in_flight_bytes: int, now: float) -> float:
@@ -255,7 +261,7 @@ class Node:
 
     def get_late_seconds(self) -> float:
         """Returns the time after which a response counts as late."""
-        return max(_MIN_LATE_SECONDS, 3 * self._round_trip_seconds)
+        return max(_MIN_LATE_SECONDS, 3 * self._round_trip_seconds, 1.5 * self._peak_seconds)
 
     def ping_if_silent(self, now: float, silence_seconds: float) -> None:
         connection = self._connection

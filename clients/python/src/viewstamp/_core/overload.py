@@ -4,23 +4,24 @@ import math
 
 from viewstamp._core.nodes import compute_backoff
 
+_FIRST_WINDOW = 128
 _MAX_WINDOW = 1024
 
 _FIRST_BACKOFF_SECONDS = 0.005
-_MAX_BACKOFF_SECONDS = 1
-_MAX_BACKOFF_LEVEL = 8
+_MAX_BACKOFF_SECONDS = 0.5
+_MAX_BACKOFF_LEVEL = 7
 # Each of these halves the backoff. So a lasting overload refuses one attempt in nine.
 _RESULTS_PER_LEVEL = 8
 _SECONDS_PER_LEVEL = 2
 
 # For this time after a refusal, a result adds only this part of a call to the window.
-_SLOW_GROWTH_SECONDS = 5
+_SLOW_GROWTH_SECONDS = 2
 _SLOW_GROWTH = 1 / 16
 
 
 class OverloadControl:
     def __init__(self) -> None:
-        self._window: float = _MAX_WINDOW
+        self._window: float = _FIRST_WINDOW
         self._pause_start_time = -math.inf
         self._paused_until = 0.0
         self._backoff_level = 0.0

@@ -27,7 +27,6 @@ class _Renewal:
     request: proto.Request
     on_response: Callable[[proto.Response], None]
     due_time: float
-    follows_acknowledgement: bool
     next_due_time: float = math.inf
     is_hedged: bool = False
 
@@ -63,7 +62,7 @@ class Renewer:
         """`on_response` gets the first acknowledgement, unless a later renewal has had one."""
         if self._current is not None:
             self._current.next_due_time = due_time
-        self._current = _Renewal(request, on_response, due_time, self._current is None)
+        self._current = _Renewal(request, on_response, due_time)
         self._unacknowledged_since = min(self._unacknowledged_since, due_time)
         self._retry_time = 0
         self._poll()
@@ -109,17 +108,17 @@ class Renewer:
         )
 
     def _hedge_attempt(self, selector: MemberSelector, attempt: _Attempt, now: float) -> None:
-        """A renewal that follows a late one is hedged only if its member is silent."""
+        """No hedge joins an unanswered renewal, so uniform slowness causes few."""
         renewal, node = attempt.renewal, attempt.node
         node.ping_if_silent(now, self._ttl / _LATE_DIVISOR)
-        if renewal.is_hedged or (not renewal.follows_acknowledgement and node.is_responsive(now)):
+        if renewal.is_hedged:
             return
         other = self._select_node(selector, now, excluded=node)
         if other is None:
             selector.select_member(now, excluded=node)
         if len(selector.members) == 1 or (other or node).is_transferring(now):
             (other or node).open_renewal_connection(now)
-        if other is not None:
+        if other is not None and all(earlier.node is not other for earlier in self._attempts):
             renewal.is_hedged = True
             self._send_attempt(renewal, other, now)
 

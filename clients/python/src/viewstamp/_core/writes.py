@@ -83,6 +83,12 @@ class WriteQueue(CallQueue):
             return self._next_number
         return self._numbered[0].request.write.request_number
 
+    def _should_shed(self, call: Call, now: float) -> bool:
+        # A numbered write other than the first would leave a gap.
+        return super()._should_shed(call, now) and (
+            not call.request.write.request_number or call is self._numbered[0]
+        )
+
     def _has_capacity(self, call: Call, now: float) -> bool:
         # The numbers in `_numbered` are consecutive, and end before the next one.
         is_within_limit = (

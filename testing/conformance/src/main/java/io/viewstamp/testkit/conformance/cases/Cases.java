@@ -6,6 +6,11 @@ import java.util.List;
 /** All cases of the suite. */
 public final class Cases {
     public static final List<Case> ALL = List.of(
+            new Case("lasting-lateness", LateWorkerCases::checkLastingLateness),
+            new Case("passed-deadline", LateWorkerCases::checkPassedDeadline),
+            new Case("late-acknowledgements", RenewalCases::checkLateAcknowledgements),
+            new Case("overload-delay", RenewalCases::checkOverloadDelay),
+            new Case("slow-link", RenewalCases::checkSlowLink),
             new Case("keys", KeyCases::checkKeys),
             new Case("transactions", KeyCases::checkTransactions),
             new Case("large-responses", KeyCases::checkLargeResponses),
