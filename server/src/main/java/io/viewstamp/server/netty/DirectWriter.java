@@ -70,7 +70,12 @@ final class DirectWriter {
             return true;
         }
         try {
-            writeToSocket(encryptOutput(engine, plaintext, buffers.records().clear()));
+            ByteBuffer records = buffers.records().clear();
+            if (tryEncrypt(engine, plaintext, records)) {
+                writeToSocket(records.flip());
+            } else {
+                var _ = wire.close();
+            }
         } catch (SSLException e) {
             // The handler must not be called from within a flush.
             channel.eventLoop().execute(() -> channel.pipeline().fireExceptionCaught(e));
@@ -79,16 +84,18 @@ final class DirectWriter {
         return true;
     }
 
-    /** The engine may first emit a message of its own, such as the response to a key update. */
-    private static ByteBuffer encryptOutput(SSLEngine engine, ByteBuffer plaintext, ByteBuffer records)
-            throws SSLException {
+    /** Returns false if the engine is closed. It may first emit a message of its own, such as the response to a key update. */
+    private static boolean tryEncrypt(SSLEngine engine, ByteBuffer plaintext, ByteBuffer records) throws SSLException {
         while (plaintext.hasRemaining()) {
             SSLEngineResult result = engine.wrap(plaintext, records);
+            if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+                return false;
+            }
             if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
                 throw new SSLException("cannot encrypt the output: " + result);
             }
         }
-        return records.flip();
+        return true;
     }
 
     /** Leaves to the pipeline what the socket does not accept. */

@@ -94,7 +94,8 @@ final class LoopPacer {
             intervalNanos = 0;
             lastStatistics = SchedulerStatistics.ZERO;
         } else {
-            long targetNanos = Math.max(computeRateIntervalNanos(readsPerSecond), computeContentionIntervalNanos());
+            long targetNanos =
+                    Math.max(computeRateIntervalNanos(readsPerSecond), computeContentionIntervalNanos(readsPerSecond));
             intervalNanos += (targetNanos - intervalNanos) / SMOOTHING_DIVISOR;
         }
         windowNumber++;
@@ -112,7 +113,8 @@ final class LoopPacer {
                 MAX_RATE_INTERVAL_NANOS);
     }
 
-    private long computeContentionIntervalNanos() {
+    /** Stops at the batch size of a fully paced loop. A loop that is preempted within its iterations gains nothing beyond. */
+    private long computeContentionIntervalNanos(long readsPerSecond) {
         SchedulerStatistics previous = lastStatistics;
         lastStatistics = statisticsReader.get();
         if (previous.equals(SchedulerStatistics.ZERO)) {
@@ -120,9 +122,10 @@ final class LoopPacer {
         }
         long runningNanos = lastStatistics.runningNanos() - previous.runningNanos();
         long waitingNanos = lastStatistics.waitingNanos() - previous.waitingNanos();
+        long batchNanos = MAX_RATE_INTERVAL_NANOS * FULLY_PACED_READS_PER_SECOND / readsPerSecond;
         return Math.clamp(
                 CONTENTION_FACTOR * (waitingNanos - runningNanos / 2) / iterationCount,
                 0,
-                MAX_CONTENTION_INTERVAL_NANOS);
+                Math.min(batchNanos, MAX_CONTENTION_INTERVAL_NANOS));
     }
 }

@@ -70,6 +70,12 @@ class LoopPacerTest {
     }
 
     @Test
+    void waitsForACoreDoNotEnlargeFullBatches() {
+        waitingNanosPerIteration = 1_000_000;
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isLessThan(LoopPacer.MAX_RATE_INTERVAL_NANOS);
+    }
+
+    @Test
     void takesTheLatencyOfWakeUpsForNoShortageOfCores() {
         waitingNanosPerIteration = ITERATION_NANOS;
         assertThat(runIterations(1_000, ITERATION_NANOS)).isLessThan(200_000);

@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.server.WireConnection;
@@ -61,6 +62,7 @@ class NettyConnectionTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Socket socket = new Socket();
     private SSLSocket tlsSocket;
+    private SslHandler tlsHandler;
     private WireConnection client;
     private Connection connection;
 
@@ -99,7 +101,8 @@ class NettyConnectionTest {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                            tlsHandler = tls.newHandler(channel.alloc());
+                            channel.pipeline().addLast(tlsHandler);
                         }
                         channel.pipeline()
                                 .addLast(
@@ -216,6 +219,15 @@ class NettyConnectionTest {
                 })
                 .sync();
         assertThat(closeDetails.poll(60, TimeUnit.SECONDS)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JDK", "OPENSSL"})
+    void writeAfterTheEndOfTlsClosesWithoutAFailure(Encryption encryption) throws Exception {
+        connect(encryption);
+        loop.submit(() -> tlsHandler.engine().closeOutbound()).sync();
+        sendAndFlush(new byte[1]);
+        assertThat(closeDetails.poll(60, TimeUnit.SECONDS)).isEqualTo("closed by the other end");
     }
 
     private final class WriteCounter extends ChannelOutboundHandlerAdapter {
