@@ -495,6 +495,8 @@ public final class MemoryLedger {
         int accountCount = Math.max(1, largeAccounts.size());
         // The mean keeps one log that cannot be freed from exempting all others.
         long thresholdBytes = Math.min(largestBytes / 2, replicaUsage.logBytes() / accountCount);
+        // The threshold lasts until the next update, so that of an overlong log would permit a still longer one.
+        thresholdBytes = Math.min(thresholdBytes, startBytes);
         return new LogLimits(
                 Math.max(GRANULARITY_BYTES, thresholdBytes), cannotFreeLog() ? 0 : 1 + startBytes / 2 / accountCount);
     }

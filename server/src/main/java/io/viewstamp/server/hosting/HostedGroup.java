@@ -619,6 +619,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         requests.resume();
         flushDeferred = false;
         callReplica(Replica::flush);
+        runReplicaAction(checkpoints::checkpointIfMemoryIsShort);
         if (isServing()) {
             memory.reportAdmittedWrites(state.getService());
         }

@@ -164,6 +164,13 @@ public final class GroupCheckpoints implements Checkpoints {
         }
     }
 
+    /** Writes can fill the log of a nearly full node between two ticks. */
+    public void checkpointIfMemoryIsShort(Replica replica) {
+        if (!writing && !state.isLoading() && exceedsLogLimit(replica)) {
+            checkpointIfDue(replica, state.getService());
+        }
+    }
+
     /** Returns true if the last call of {@link #checkpointIfDue} found no checkpoint or rewrite needed or running. */
     public boolean isIdle() {
         return isIdle && !log.isRewriteRequested();

@@ -201,6 +201,19 @@ class MemoryLedgerTest {
         assertThat(reportUsage(200, 20, 0).getWindowBytes()).isZero();
     }
 
+    @Test
+    void overlongLogDoesNotRaiseTheCheckpointThreshold() {
+        reportUsage(366, 60, 0);
+        long logLimitBytes = ledger.describeResources().stream()
+                .filter(usage -> usage.getResource().equals("log_bytes"))
+                .findFirst()
+                .orElseThrow()
+                .getLimit();
+
+        assertThat(logLimitBytes).isLessThan(30 * MEBIBYTE);
+        assertThat(ledger.getLogLimits().checkpointBytes()).isEqualTo(logLimitBytes / 2);
+    }
+
     private long measureUsedMebibytes(long liveMebibytes, long nowNanos) {
         liveHeapBytes.set(liveMebibytes * MEBIBYTE);
         ledger.update(nowNanos);
