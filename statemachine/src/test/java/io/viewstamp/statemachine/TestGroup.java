@@ -29,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,13 @@ public final class TestGroup implements ServiceContext {
 
     /** Runs before each action that has waited for the next iteration. */
     public Runnable onYield = () -> {};
+
+    /** Runs each task of the replicas' event loops. */
+    public Consumer<Runnable> taskRunner = Runnable::run;
+
+    /** The time that the replicas' work has taken, which adds to {@link #nowMillis}. */
+    public LongSupplier workNanos = () -> 0;
+
     /** A third member confirms the notes in place of {@link #backup}. */
     public boolean isBackupMissingNotes;
 
@@ -107,7 +115,7 @@ public final class TestGroup implements ServiceContext {
 
     @Override
     public long getNanoTime() {
-        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+        return TimeUnit.MILLISECONDS.toNanos(nowMillis) + workNanos.getAsLong();
     }
 
     @Override
@@ -169,10 +177,16 @@ public final class TestGroup implements ServiceContext {
     public void runDeferredActions() {
         while (!deferredActions.isEmpty() || (hasDeliveryCapacity() && !deliverySteps.isEmpty())) {
             if (!deferredActions.isEmpty()) {
-                deferredActions.remove().run();
-            } else if (!deliverySteps.element().getAsBoolean()) {
-                deliverySteps.remove();
+                taskRunner.accept(deferredActions.remove());
+            } else {
+                taskRunner.accept(this::runDeliveryStep);
             }
+        }
+    }
+
+    private void runDeliveryStep() {
+        if (!deliverySteps.element().getAsBoolean()) {
+            deliverySteps.remove();
         }
     }
 
@@ -233,7 +247,7 @@ public final class TestGroup implements ServiceContext {
 
     public void commitEntries() {
         do {
-            applyEntries();
+            taskRunner.accept(this::applyEntries);
             runDeferredActions();
         } while (!uncommitted.isEmpty());
     }
@@ -267,7 +281,7 @@ public final class TestGroup implements ServiceContext {
     }
 
     public void runUntilIdle() {
-        runConfirmations();
+        taskRunner.accept(this::runConfirmations);
         commitEntries();
     }
 
@@ -349,7 +363,7 @@ public final class TestGroup implements ServiceContext {
     public void runTicks(long durationMillis, Runnable afterTick) {
         for (long remainingMillis = durationMillis; remainingMillis > 0; remainingMillis -= TICK_MILLIS) {
             nowMillis += Math.min(remainingMillis, TICK_MILLIS);
-            primary.tick();
+            taskRunner.accept(primary::tick);
             afterTick.run();
         }
     }

@@ -144,9 +144,15 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public void apply(long opNumber, byte[] command) {
-        if (!applyQueue.isEmpty() || !applyStep(opNumber, command)) {
-            applyQueue.addEntry(() -> applyStep(opNumber, command), command.length);
+        if (applyQueue.canBypass()) {
+            long startNanos = context.getNanoTime();
+            boolean isApplied = applyStep(opNumber, command);
+            applyQueue.onStepFinished(startNanos);
+            if (isApplied) {
+                return;
+            }
         }
+        applyQueue.addEntry(() -> applyStep(opNumber, command), command.length);
     }
 
     @Override

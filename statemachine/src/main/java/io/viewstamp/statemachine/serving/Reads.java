@@ -84,7 +84,7 @@ final class Reads {
         this.streams = new StreamTable(context, options, state, pins);
         this.scans = new Scans(context, options, state, pins);
         Runnable answerAction = this::answerOldestRequest;
-        this.confirmationAction = () -> applyQueue.runAfterEntries(answerAction);
+        this.confirmationAction = () -> applyQueue.runReadAfterEntries(answerAction);
         this.lastProbeNanos = context.getNanoTime();
     }
 
