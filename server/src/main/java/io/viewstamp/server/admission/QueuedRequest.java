@@ -5,6 +5,9 @@ import java.util.concurrent.TimeUnit;
 
 /** What a {@link RequestQueue} knows of a request. */
 public abstract class QueuedRequest {
+    /** A client with a backlog sends calls that have little time left. Refusing each of them would starve it. */
+    private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     public final ClientRequest request;
     public final long arrivalNanos;
 
@@ -30,7 +33,7 @@ public abstract class QueuedRequest {
 
     /** Returns the longest wait after which the rest of the timeout suffices for the execution. */
     final long getMaxWaitNanos() {
-        long timeoutMillis = Integer.toUnsignedLong(request.timeoutMillis());
-        return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 3;
+        long thirdNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.timeoutMillis())) / 3;
+        return thirdNanos == 0 ? Long.MAX_VALUE : Math.clamp(MIN_WAIT_NANOS, thirdNanos, 2 * thirdNanos);
     }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The requests of one kind to one group that wait for their loop's {@link RequestScheduler}, or for an event of the group.
- * Their clients take turns. A request is refused if it has waited for a third of its timeout, or is expected to.
+ * Their clients take turns. A request is refused if it has waited too long for its timeout, or is expected to.
  */
 public final class RequestQueue<R extends QueuedRequest> {
     /** The responses of one turn share a system call. */

@@ -79,12 +79,22 @@ public final class RequestScheduler {
             return false;
         }
         long elapsedNanos = nowNanos - startNanos;
-        if (elapsedNanos >= MIN_PERIOD_NANOS && loop.getIterationNumber() != startIteration) {
+        if (elapsedNanos >= MIN_PERIOD_NANOS
+                && loop.getIterationNumber() != startIteration
+                && hasReadSockets(nowNanos)) {
             saturatedNanos = 0;
             // The work of a long time without requests is not their cost.
             startPeriod(nowNanos, Math.min(1, (double) TARGET_NANOS / elapsedNanos));
         }
         return hasBudget(nowNanos);
+    }
+
+    /**
+     * A period lasts until the loop has read the input that was waiting at its start. Otherwise the requests of the first
+     * sockets would delay the renewals in the last ones.
+     */
+    private boolean hasReadSockets(long nowNanos) {
+        return loop.getUnreadNanos() <= nowNanos - startNanos;
     }
 
     /** The elapsed time stops requests whose dispatch is far more expensive than their weight suggests. */
@@ -147,6 +157,10 @@ public final class RequestScheduler {
     }
 
     private void runNextPeriod() {
+        if (!hasReadSockets(loop.getNanoTime())) {
+            loop.runInNextIteration(nextPeriodTask);
+            return;
+        }
         long previousCpuNanos = startCpuNanos;
         startPeriod(loop.getNanoTime(), 1);
         saturatedNanos += startCpuNanos - previousCpuNanos;

@@ -110,6 +110,7 @@ public final class ClientConnection implements ChannelListener {
         channel.addCloseAction(requests::close);
         channel.addCloseAction(responses::close);
         channel.getConnection().setMaxFrameBytes(Limits.MAX_REQUEST_BYTES);
+        channel.getConnection().deferReads();
     }
 
     @Override

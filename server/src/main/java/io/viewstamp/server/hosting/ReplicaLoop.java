@@ -332,7 +332,7 @@ public final class ReplicaLoop implements GroupOwner {
             context.ledger().setStorageQueueBytes(0);
             return;
         }
-        lastTickDelayNanos = loop.getNanoTime() - nextTickNanos;
+        lastTickDelayNanos = Math.max(loop.getNanoTime() - nextTickNanos, loop.getUnreadNanos());
         context.renewalBacklog().recordLoopDelay(lastTickDelayNanos, loop.getNanoTime());
         routeNotifier.sendNextNotices();
         scheduleTick();
@@ -425,7 +425,7 @@ public final class ReplicaLoop implements GroupOwner {
         return ticking ? Math.min(nextTickNanos, nowNanos - Math.max(0, lastTickDelayNanos)) : nowNanos;
     }
 
-    /** Returns how late this loop runs its timers. Callable from any thread. */
+    /** Returns how late this loop runs its timers and reads its clients' sockets. Callable from any thread. */
     @Override
     public long getDelayNanos() {
         long arrivalNanos = estimateArrivalNanos();

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.IoHandle;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
@@ -278,6 +279,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void setReading(boolean reading) {
         channel.config().setAutoRead(reading);
+    }
+
+    @Override
+    public void deferReads() {
+        if (channel.eventLoop() instanceof PacedEventLoop loop && channel.unsafe() instanceof IoHandle socket) {
+            loop.getReadQueue().deferReads(socket);
+        }
     }
 
     /** Also sets the reads per iteration: one for a client, so that it cannot delay the peers on its loop for long. */

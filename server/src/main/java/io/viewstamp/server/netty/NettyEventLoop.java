@@ -53,6 +53,11 @@ record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
         }
     }
 
+    @Override
+    public long getUnreadNanos() {
+        return executor instanceof PacedEventLoop paced ? paced.getReadQueue().getUnreadNanos() : 0;
+    }
+
     private void rethrowUnlessShuttingDown(RejectedExecutionException e) {
         if (!executor.isShuttingDown()) {
             throw e;

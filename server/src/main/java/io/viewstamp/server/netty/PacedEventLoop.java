@@ -17,15 +17,24 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
 
     private final LoopPacer pacer = new LoopPacer(System.nanoTime(), SchedulerStatistics::readForCurrentThread);
 
-    private PacedEventLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory ioHandler) {
-        super(parent, executor, ioHandler, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), TASK_QUANTUM_MILLIS);
+    private final ReadQueue reads;
+
+    private PacedEventLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory ioHandler, ReadQueue reads) {
+        super(
+                parent,
+                executor,
+                reads.wrapFactory(ioHandler),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MILLIS);
+        this.reads = reads;
     }
 
     static IoEventLoopGroup createGroup(int loopCount, ThreadFactory threadFactory, IoHandlerFactory ioHandler) {
         return new MultiThreadIoEventLoopGroup(loopCount, threadFactory, ioHandler) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new PacedEventLoop(this, executor, factory);
+                return new PacedEventLoop(this, executor, factory, new ReadQueue(System::nanoTime));
             }
         };
     }
@@ -35,12 +44,21 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
         return pacer;
     }
 
+    /** Only this loop may use the queue. */
+    ReadQueue getReadQueue() {
+        return reads;
+    }
+
     @Override
     protected int runIo() {
         long sleepNanos = pacer.computeSleepNanos(System.nanoTime());
         if (sleepNanos > 0) {
             LockSupport.parkNanos(sleepNanos);
         }
-        return super.runIo();
+        int eventCount = super.runIo();
+        if (reads.runSlice()) {
+            pacer.skipNextSleep();
+        }
+        return eventCount;
     }
 }

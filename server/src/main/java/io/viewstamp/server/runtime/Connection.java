@@ -33,6 +33,9 @@ public interface Connection {
     /** Pauses or resumes receiving. Frames that have already been read may still arrive while paused. */
     void setReading(boolean reading);
 
+    /** Lets this connection's reads wait for those of the others; see {@link EventLoop#READ_SLICE_NANOS}. It must not move afterwards. */
+    default void deferReads() {}
+
     /** Sets the limit for the following frames; see {@link ConnectionHandler#onOversizedFrame}. */
     void setMaxFrameBytes(int maxFrameBytes);
 

@@ -4,11 +4,19 @@ import java.util.concurrent.Executor;
 
 /** Runs tasks one at a time. Tasks that one thread submits run in submission order, never within the call. */
 public interface EventLoop extends Executor {
+    /** An iteration reads the {@link Connection#deferReads deferred connections} for this long, and leaves the rest to the next. */
+    long READ_SLICE_NANOS = 10_000_000;
+
     /** Runs {@code task} on this loop after the delay. May be called from any thread. */
     void schedule(long delayNanos, Runnable task);
 
     /** Returns the CPU time that this loop has used, or 0 if that is unknown. May be called from any thread. */
     default long getCpuNanos() {
+        return 0;
+    }
+
+    /** Returns how long the oldest input of a deferred connection has been left unread. Called on this loop only. */
+    default long getUnreadNanos() {
         return 0;
     }
 

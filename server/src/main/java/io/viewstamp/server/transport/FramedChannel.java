@@ -205,7 +205,7 @@ public final class FramedChannel implements ConnectionHandler {
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) {
-        loop.beforeFrame(this);
+        loop.countStartedTask();
         if (closed || loop.isStopped()) {
             return;
         }

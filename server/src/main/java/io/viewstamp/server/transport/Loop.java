@@ -10,11 +10,9 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop as one run of the node uses it. It batches output until the end of the iteration, and runs nothing
@@ -25,9 +23,6 @@ public final class Loop implements Executor {
 
     /** Deferred tasks may defer others; after this many rounds the network gets its turn. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
-
-    /** An iteration that reads many sockets flushes after this time, so that no output waits for the last of them. */
-    private static final long MAX_OUTPUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final EventLoop eventLoop;
     private final NodeRuntime runtime;
@@ -44,11 +39,6 @@ public final class Loop implements Executor {
     private byte[] scratch = new byte[0];
     private long iterationNumber;
     private boolean iterationEndRequested;
-
-    /** Since when output may have waited; valid while {@link #iterationEndRequested}. */
-    private long outputStartNanos;
-
-    private @Nullable FramedChannel lastReadChannel;
     private volatile boolean stopped;
 
     /** Refers to its task only until the loop stops, so that the event loop does not keep a closed run reachable. */
@@ -118,6 +108,11 @@ public final class Loop implements Executor {
         return eventLoop.getCpuNanos();
     }
 
+    /** See {@link EventLoop#getUnreadNanos}. */
+    public long getUnreadNanos() {
+        return eventLoop.getUnreadNanos();
+    }
+
     /** Increases at the end of each iteration that had output or deferred tasks. */
     public long getIterationNumber() {
         return iterationNumber;
@@ -144,7 +139,7 @@ public final class Loop implements Executor {
         }
     }
 
-    /** Runs {@code task} before the connections are next flushed, at the latest at the end of this iteration. */
+    /** Runs {@code task} at the end of this iteration, before the connections are flushed. */
     public void defer(Runnable task) {
         deferredTasks.add(task);
         requestIterationEnd();
@@ -239,42 +234,18 @@ public final class Loop implements Executor {
         }
     }
 
-    private void countStartedTask() {
+    void countStartedTask() {
         startedTaskCount.setOpaque(startedTaskCount.getPlain() + 1);
     }
 
     private void requestIterationEnd() {
         if (!iterationEndRequested) {
             iterationEndRequested = true;
-            outputStartNanos = getNanoTime();
             eventLoop.executeAfterIteration(() -> runGuarded(this::finishIteration));
         }
     }
 
-    /** Precedes each frame that {@code channel} has received. */
-    @SuppressWarnings("ReferenceEquality")
-    void beforeFrame(FramedChannel channel) {
-        countStartedTask();
-        if (channel != lastReadChannel) {
-            lastReadChannel = channel;
-            if (iterationEndRequested && getNanoTime() - outputStartNanos > MAX_OUTPUT_DELAY_NANOS) {
-                runGuarded(this::flushOutput);
-                outputStartNanos = getNanoTime();
-            }
-        }
-    }
-
     private void finishIteration() {
-        flushOutput();
-        lastReadChannel = null;
-        iterationNumber++;
-        iterationEndRequested = false;
-        if (!deferredTasks.isEmpty()) {
-            schedule(0, this::requestIterationEnd);
-        }
-    }
-
-    private void flushOutput() {
         for (int round = 0; round < MAX_DEFERRED_ROUNDS && !deferredTasks.isEmpty(); round++) {
             for (int taskCount = deferredTasks.size(); taskCount > 0; taskCount--) {
                 deferredTasks.remove().run();
@@ -287,6 +258,11 @@ public final class Loop implements Executor {
         }
         while (!unflushedChannels.isEmpty()) {
             unflushedChannels.remove().flush();
+        }
+        iterationNumber++;
+        iterationEndRequested = false;
+        if (!deferredTasks.isEmpty()) {
+            schedule(0, this::requestIterationEnd);
         }
     }
 }

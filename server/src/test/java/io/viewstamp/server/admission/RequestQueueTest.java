@@ -173,9 +173,9 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     @Test
     void requestIsRefusedAfterAThirdOfItsTimeout() {
         capacity = 0;
-        addRequests(first, 1, 1, 302);
-        addRequests(first, 1, 1, 303);
-        loop.nowMillis += 101;
+        addRequests(first, 1, 1, 902);
+        addRequests(first, 1, 1, 903);
+        loop.nowMillis += 301;
         capacity = Integer.MAX_VALUE;
         queue.resume();
         loop.startNextIteration();
@@ -185,7 +185,29 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
         assertThat(first.responses.getFirst().getFailure().getMessage()).isEqualTo("the dispatcher is blocked");
         assertThat(dispatched).map(open -> open.request.id()).containsExactly(2L);
         first.caller.send(Response.newBuilder().setId(2).build());
-        assertThat(first.responses.getLast().getQueueDelayMillis()).isEqualTo(101);
+        assertThat(first.responses.getLast().getQueueDelayMillis()).isEqualTo(301);
+    }
+
+    @Test
+    void requestWithAShortTimeoutWaitsForTwoThirdsOfIt() {
+        addRequests(first, BURST_WEIGHT, 1, 0);
+        addRequests(second, 1, 1, 149);
+        addRequests(second, 1, 1, 150);
+        loop.nowMillis += 100;
+
+        assertThat(runPeriod(0)).isOne();
+        assertThat(second.responses).map(Response::getId).containsExactly(1L);
+    }
+
+    @Test
+    void periodLastsUntilTheSocketsThatWereReadableAtItsStartAreRead() {
+        addRequests(first, 10_000, 1, 0);
+        loop.nowMillis += 30;
+        loop.unreadNanos = TimeUnit.MILLISECONDS.toNanos(31);
+        assertThat(runPeriod(0)).isZero();
+
+        loop.unreadNanos = TimeUnit.MILLISECONDS.toNanos(29);
+        assertThat(runPeriod(0)).isPositive();
     }
 
     @Test

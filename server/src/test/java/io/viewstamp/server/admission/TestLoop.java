@@ -16,6 +16,7 @@ public final class TestLoop implements EventLoop {
     public final Loop loop;
     long nowMillis;
     long cpuNanos;
+    long unreadNanos;
 
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
@@ -52,6 +53,11 @@ public final class TestLoop implements EventLoop {
     @Override
     public long getCpuNanos() {
         return cpuNanos;
+    }
+
+    @Override
+    public long getUnreadNanos() {
+        return unreadNanos;
     }
 
     RequestLimit createLimit(int maxWeight) {

@@ -10,12 +10,15 @@ public final class SimulatedLoop implements EventLoop {
     /** The clock stands still during an event, so a longer iteration is divided into several. */
     private static final long MAX_CPU_NANOS_PER_EVENT = 200 * Scheduler.MICROSECOND;
 
+    private record DeferredRead(Runnable task, long readableNanos) {}
+
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final long maxLatencyNanos;
     private final int maxTasksPerIteration;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> tailTasks = new ArrayDeque<>();
+    private final Queue<DeferredRead> deferredReads = new ArrayDeque<>();
     private boolean scheduled;
     private long taskNanos;
     private long taskStartNanos;
@@ -25,6 +28,8 @@ public final class SimulatedLoop implements EventLoop {
     private long cpuNanos;
     private boolean iterating;
     private int remainingTaskCount;
+    private int remainingReadCount;
+    private long readNanos;
 
     private SimulatedLoop(SimulatedProcess process, long maxLatencyNanos, int maxTasksPerIteration) {
         this.process = process;
@@ -87,6 +92,18 @@ public final class SimulatedLoop implements EventLoop {
         wakeUp(0);
     }
 
+    void addDeferredRead(Runnable task) {
+        deferredReads.add(new DeferredRead(task, process.getNanoTime()));
+        wakeUp(0);
+    }
+
+    @Override
+    public long getUnreadNanos() {
+        return deferredReads.isEmpty()
+                ? 0
+                : process.getNanoTime() - deferredReads.element().readableNanos();
+    }
+
     @Override
     public void executeAfterIteration(Runnable task) {
         tailTasks.add(task);
@@ -129,7 +146,7 @@ public final class SimulatedLoop implements EventLoop {
         long busyNanos = chargedNanos;
         chargedNanos = 0;
         stall(busyNanos);
-        boolean hasWork = iterating || !tasks.isEmpty() || !tailTasks.isEmpty();
+        boolean hasWork = iterating || !tasks.isEmpty() || !deferredReads.isEmpty() || !tailTasks.isEmpty();
         scheduled = hasWork && busyNanos > 0;
         if (scheduled) {
             scheduler.schedule(busyNanos, this::runIteration);
@@ -142,10 +159,21 @@ public final class SimulatedLoop implements EventLoop {
         if (!iterating) {
             iterating = true;
             remainingTaskCount = Math.min(tasks.size(), maxTasksPerIteration);
+            remainingReadCount = deferredReads.size();
+            readNanos = 0;
         }
         while (remainingTaskCount > 0 && process.isAlive()) {
             remainingTaskCount--;
             tasks.remove().run();
+            if (chargedNanos >= MAX_CPU_NANOS_PER_EVENT) {
+                return;
+            }
+        }
+        while (remainingReadCount > 0 && readNanos < READ_SLICE_NANOS && process.isAlive()) {
+            remainingReadCount--;
+            long startCpuNanos = cpuNanos;
+            deferredReads.remove().task().run();
+            readNanos += cpuNanos - startCpuNanos;
             if (chargedNanos >= MAX_CPU_NANOS_PER_EVENT) {
                 return;
             }

@@ -40,6 +40,7 @@ final class Socket implements Connection {
     private long transmissionEndNanos;
     private boolean writable = true;
     private boolean reading = true;
+    private boolean isDeferred;
     private boolean moving;
     private boolean dispatchQueued;
     private boolean endReceived;
@@ -113,6 +114,11 @@ final class Socket implements Connection {
         if (reading) {
             requestDispatch();
         }
+    }
+
+    @Override
+    public void deferReads() {
+        isDeferred = true;
     }
 
     @Override
@@ -226,7 +232,11 @@ final class Socket implements Connection {
         if (!dispatchQueued && !closed) {
             dispatchQueued = true;
             SimulatedLoop dispatchLoop = loop;
-            dispatchLoop.execute(() -> dispatchEvents(dispatchLoop));
+            if (isDeferred) {
+                dispatchLoop.addDeferredRead(() -> dispatchEvents(dispatchLoop));
+            } else {
+                dispatchLoop.execute(() -> dispatchEvents(dispatchLoop));
+            }
         }
     }
 

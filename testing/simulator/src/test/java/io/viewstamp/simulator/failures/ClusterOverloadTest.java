@@ -12,13 +12,26 @@ import org.junit.jupiter.api.Test;
 class ClusterOverloadTest extends ScriptedFailureTest {
     private static final int OVERLOAD_SECONDS = 10;
 
-    /** The nodes serve about 40 calls per second for each client. */
+    /** The most calls per second that the nodes serve for each client. */
+    private static final int CAPACITY_PER_CLIENT = 36;
+
     private static final int CALLS_PER_SECOND_PER_CLIENT = 120;
 
     @Test
     void suddenOverloadSlowsAllClientsAndCostsNoGrantOrView() {
         startCluster();
-        assertAllClientsAreServed(runOverload());
+        assertAllClientsAreServed(runOverload(CALLS_PER_SECOND_PER_CLIENT));
+    }
+
+    @Test
+    void suddenTenfoldOverloadCostsNoGrantViewOrGoodput() {
+        startCluster();
+
+        List<Integer> goodputs = runOverload(10 * CAPACITY_PER_CLIENT);
+
+        assertAllClientsAreServed(goodputs);
+        assertThat(goodputs.stream().mapToInt(Integer::intValue).sum())
+                .isGreaterThan(goodputs.size() * CAPACITY_PER_CLIENT * 8 / 10);
     }
 
     private static void assertAllClientsAreServed(List<Integer> goodputs) {
@@ -30,7 +43,7 @@ class ClusterOverloadTest extends ScriptedFailureTest {
     void renewalsOvertakeTheWritesThatFillThePeerLinks() {
         startCluster();
         cluster.network.setSendBufferBytes(12 * 1024);
-        runOverload();
+        runOverload(CALLS_PER_SECOND_PER_CLIENT);
     }
 
     @Test
@@ -38,16 +51,16 @@ class ClusterOverloadTest extends ScriptedFailureTest {
         startCluster();
         cluster.network.setSendBufferBytes(12 * 1024);
 
-        assertAllClientsAreServed(runOverload());
+        assertAllClientsAreServed(runOverload(CALLS_PER_SECOND_PER_CLIENT));
     }
 
     /** Asserts that no grant and no view is lost, and returns the goodput of each client. */
-    private List<Integer> runOverload() {
+    private List<Integer> runOverload(int callsPerSecondPerClient) {
         WorkerFleet fleet = new WorkerFleet(cluster, primary);
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(100)));
         int viewChangeCount = countViewChanges();
 
-        List<List<OpenLoopLoad>> loadsByClient = fleet.startLoads(CALLS_PER_SECOND_PER_CLIENT, OVERLOAD_SECONDS);
+        List<List<OpenLoopLoad>> loadsByClient = fleet.startLoads(callsPerSecondPerClient, OVERLOAD_SECONDS);
         cluster.runForMillis((OVERLOAD_SECONDS + 2) * 1000L);
 
         assertThat(fleet.leaderships).allMatch(Leadership::isLeader);
