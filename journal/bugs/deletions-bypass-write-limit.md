@@ -9,4 +9,6 @@ The bypass was therefore unbounded, and clients without deletions never got a to
 
 **Cost.** The second resignation of a client that exceeds the rate waits for that client's earlier puts.
 
+**Replaced** by [a shared reserve](new-clients-exceed-write-rate.md).
+
 **Test.** `NamespaceLimitsTest.deletionsLetNoPutsOfTheirClientBypassTheWriteRate`.

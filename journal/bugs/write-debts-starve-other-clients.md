@@ -9,7 +9,4 @@ Each later put of the only remaining client failed after 7 s.
 
 **Cost.** While others use the whole rate, an idle client's debt remains, and its next puts pay it.
 
-**Test.** `NamespaceLimitsTest.debtsOfIdleClientsStarveNoOtherClient`.
-
-**Open.** Those clients made 3,000 puts in 0.6 s, because each new client may run up one debt. A bound on the sum of all debts would make a resignation wait for the rate.
-`NamespaceLimitsTest.newClientsThatDeleteKeysObeyTheWriteRate` is an expected failure.
+**Replaced.** Those clients made 3,000 puts in 0.6 s, because each new client could run up one debt. [A shared reserve](new-clients-exceed-write-rate.md) has replaced the debts.

@@ -1,5 +1,7 @@
 # Overload
 
+[The request scheduler](request-scheduler.md) has replaced the quantum, the allowances, the adaptive limit and the iteration budget that this entry describes.
+
 **Problem.** At three times its capacity a cluster must keep 80% of its peak goodput, its sessions and its views, in
 bounded memory, and one hot namespace must not starve the others. `scenario overload` checks this on 3 nodes with one
 core and 512 MB of heap each, 30 namespaces, 1,200 sessions with a TTL of 5 s and an operation timeout of 1 s.

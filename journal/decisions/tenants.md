@@ -53,7 +53,7 @@ A run with 30 or 60 nodes on one saturated machine had a client without success 
 |---|---|---|
 | Refuse at once, or wait? | Wait up to 250 ms, in turns by client; then `OVERLOADED` | Immediate refusals give the tokens to whoever retries most, and each one pauses a whole pipeline. |
 | Where? | Before the queues, in `RateLimits` | `admitsWrite` can only block the head of the group's queue, and with it the resignations behind that. |
-| A resignation behind its client's limited writes | It takes them along, and the bucket goes into debt | One client's writes keep their order. Writes that the client has not sent yet still come first, which only a second pipeline in all four clients would change. That is no simple fix either: a resignation that overtakes its holder's fenced writes makes them fail. |
+| A resignation behind its client's limited writes | It takes them along, with tokens from [a shared reserve](../bugs/new-clients-exceed-write-rate.md) | One client's writes keep their order. Writes that the client has not sent yet still come first, which only a second pipeline in all four clients would change. That is no simple fix either: a resignation that overtakes its holder's fenced writes makes them fail. |
 | Reads on several members | Each member reports its count every tick, and all charge the sum | A third of the rate each would punish the usual case, in which all clients use the primary. |
 | Watches and sessions per client | A final `QUOTA_EXCEEDED` | A repeated request would hold back the client's later ones, and waiting frees nothing. |
 | What is a client behind the etcd API? | A random id per connection, in the request | The node sees only the embedded client. |
