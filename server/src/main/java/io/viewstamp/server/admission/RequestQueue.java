@@ -1,5 +1,6 @@
 package io.viewstamp.server.admission;
 
+import io.viewstamp.server.transport.Loop;
 import io.viewstamp.protocol.Failure;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -8,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The requests of one kind to one group that wait for their loop's {@link RequestScheduler}, or for an event of the group.
- * Their clients take turns. A request is refused if it has waited too long for its timeout, or is expected to.
+ * Their clients take turns. A request is refused if it has waited too long for its timeout, or is expected to. A client
+ * that was refused goes first when it returns, so that none is refused again and again.
  */
 public final class RequestQueue<R extends QueuedRequest> {
     /** The responses of one turn share a system call. */
@@ -39,7 +41,9 @@ public final class RequestQueue<R extends QueuedRequest> {
         }
     }
 
+    private final Loop loop;
     private final RequestScheduler scheduler;
+    private final RefusedClients refusedClients;
     private final Dispatcher<R> dispatcher;
     private final Map<Object, Backlog> backlogsByKey = new HashMap<>(0);
     private final RoundRobin<Backlog> backlogs = new RoundRobin<>(TURN_WEIGHT);
@@ -52,7 +56,9 @@ public final class RequestQueue<R extends QueuedRequest> {
     private boolean isBlocked;
 
     public RequestQueue(RequestScheduler scheduler, Dispatcher<R> dispatcher) {
+        this.loop = scheduler.getLoop();
         this.scheduler = scheduler;
+        this.refusedClients = new RefusedClients(loop);
         this.dispatcher = dispatcher;
     }
 
@@ -66,7 +72,7 @@ public final class RequestQueue<R extends QueuedRequest> {
 
     /** Returns true if the caller may dispatch a request with {@code weight} by itself, which is then charged. */
     public boolean tryBypass(int weight) {
-        if (!isEmpty() || !scheduler.hasSpareBudget(scheduler.getNanoTime())) {
+        if (!isEmpty() || !scheduler.hasSpareBudget(loop.getNanoTime())) {
             return false;
         }
         scheduler.charge(weight);
@@ -74,21 +80,27 @@ public final class RequestQueue<R extends QueuedRequest> {
     }
 
     public void add(R request) {
-        long nowNanos = scheduler.getNanoTime();
+        long nowNanos = loop.getNanoTime();
         boolean isAttempted = isEmpty() && scheduler.hasSpareBudget(nowNanos);
         if (isAttempted && (tryRefuse(request, nowNanos) || tryDispatch(request))) {
             return;
         }
-        Backlog backlog = backlogsByKey.get(request.getBacklogKey());
+        Object key = request.getBacklogKey();
+        Backlog backlog = backlogsByKey.get(key);
+        boolean goesFirst = backlog == null && refusedClients.remove(key);
         long waitNanos = estimateWaitNanos((backlog == null ? 0 : backlog.weight) + request.queueWeight);
-        if (waitNanos > request.getMaxWaitNanos()) {
+        if (!goesFirst && waitNanos > request.getMaxWaitNanos()) {
             dispatcher.refuse(request, createLateRefusal(request, waitNanos));
             return;
         }
         if (backlog == null) {
             backlog = new Backlog();
-            backlogsByKey.put(request.getBacklogKey(), backlog);
-            backlogs.add(backlog);
+            backlogsByKey.put(key, backlog);
+            if (goesFirst) {
+                backlogs.addFirst(backlog);
+            } else {
+                backlogs.add(backlog);
+            }
         }
         backlog.requests.add(request);
         backlog.addWeight(request.queueWeight);
@@ -107,7 +119,7 @@ public final class RequestQueue<R extends QueuedRequest> {
         if (isEmpty() || !isBlocked) {
             return false;
         }
-        request.queueDelayNanos = scheduler.getNanoTime() - request.arrivalNanos;
+        request.queueDelayNanos = loop.getNanoTime() - request.arrivalNanos;
         boolean isDispatched = tryDispatch(request);
         isBlocked = true;
         return isDispatched;
@@ -163,6 +175,7 @@ public final class RequestQueue<R extends QueuedRequest> {
     }
 
     private Failure createLateRefusal(R request, long waitNanos) {
+        refusedClients.add(request.getBacklogKey());
         return scheduler.createRefusal(
                 request.queueWeight,
                 "requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)

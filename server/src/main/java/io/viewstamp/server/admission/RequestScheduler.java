@@ -39,7 +39,7 @@ public final class RequestScheduler {
     private static final long MIN_SATURATED_NANOS = 5 * TARGET_NANOS;
 
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Loop loop;
     private final RoundRobin<RequestQueue<?>> readyQueues = new RoundRobin<>(TURN_WEIGHT);
@@ -69,8 +69,8 @@ public final class RequestScheduler {
         this.retryNanos = startNanos;
     }
 
-    long getNanoTime() {
-        return loop.getNanoTime();
+    Loop getLoop() {
+        return loop;
     }
 
     /** Returns true if a request may be dispatched now, without a turn. The caller must then {@link #charge} it. */

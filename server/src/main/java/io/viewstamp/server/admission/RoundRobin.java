@@ -33,6 +33,11 @@ final class RoundRobin<T> {
         turns.add(new Turn<>(entry, turnWeight));
     }
 
+    /** Interrupts the current turn. */
+    void addFirst(T entry) {
+        turns.addFirst(new Turn<>(entry, turnWeight));
+    }
+
     /** Returns the entry whose turn it is. The other methods with "current" in their names refer to that entry. */
     T selectCurrent() {
         while (turns.getFirst().remainingWeight <= 0) {

@@ -200,6 +200,21 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
+    void refusedClientGoesFirstWhenItReturns() {
+        addRequests(first, BURST_WEIGHT, 1, 0);
+        addRequests(second, 1, 1, 1);
+        loop.nowMillis += 1;
+        runPeriod(0);
+        assertThat(second.responses).hasSize(1);
+        Stream.generate(() -> new TestSource(loop, share)).limit(10_000).forEach(source -> addRequests(source, 1, 1, 0));
+
+        addRequests(second, 1, 1, 0);
+        runPeriod(0);
+
+        assertThat(dispatched.getFirst().caller).isSameAs(second.caller);
+    }
+
+    @Test
     void periodLastsUntilTheSocketsThatWereReadableAtItsStartAreRead() {
         addRequests(first, 10_000, 1, 0);
         loop.nowMillis += 30;
