@@ -1,7 +1,7 @@
 package io.viewstamp.server.admission;
 
-import io.viewstamp.server.transport.Loop;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.server.transport.Loop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

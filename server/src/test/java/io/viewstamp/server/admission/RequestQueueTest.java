@@ -206,7 +206,9 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
         loop.nowMillis += 1;
         runPeriod(0);
         assertThat(second.responses).hasSize(1);
-        Stream.generate(() -> new TestSource(loop, share)).limit(10_000).forEach(source -> addRequests(source, 1, 1, 0));
+        Stream.generate(() -> new TestSource(loop, share))
+                .limit(10_000)
+                .forEach(source -> addRequests(source, 1, 1, 0));
 
         addRequests(second, 1, 1, 0);
         runPeriod(0);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.CpuCosts;
-import io.viewstamp.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** One of five busy nodes loses most of its CPU time, while sessions have a TTL of 2 s. */
@@ -18,9 +17,8 @@ class StarvedNodeTest extends ScriptedFailureTest {
         checkStarvation(seed, 2, 60);
     }
 
-    /** A simulated task is not interrupted, so the loops get about a third of a core. Most runs keep all grants. */
+    /** A simulated task is not interrupted, so the loops get about a third of a core. */
     @Test
-    @ExpectedFailure("the view changes on the saturated other nodes can take too long for a TTL of 2 s")
     void nodeWithAThirdOfItsCpuTimeCostsNoGrant() {
         for (int index = 0; index < 40; index++) {
             checkStarvation(40 * seed + index, 2, 20);
