@@ -73,8 +73,11 @@ public final class TestLoop implements EventLoop {
         tasks.add(task);
     }
 
+    /** A timer of a second or more never elapses. */
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        tasks.add(task);
+        if (delayNanos < TimeUnit.SECONDS.toNanos(1)) {
+            tasks.add(task);
+        }
     }
 }
