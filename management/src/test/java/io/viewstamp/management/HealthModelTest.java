@@ -198,6 +198,16 @@ class HealthModelTest {
     }
 
     @Test
+    void longTasksOfTheControlLoopAreNoStarvation() {
+        startBusyCluster(0.3);
+        for (int index = 0; index < 10; index++) {
+            cluster.getNode(1).pauseFor(ofMillis(90));
+            cluster.runFor(ofMillis(95));
+        }
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
     void starvedNodeFailsAlthoughItsPeersAreLateToo() {
         startBusyCluster(0.5);
         cluster.getRunningNodes()

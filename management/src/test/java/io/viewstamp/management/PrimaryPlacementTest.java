@@ -185,6 +185,24 @@ class PrimaryPlacementTest {
         assertThat(cluster.protocol.transfers).hasSizeLessThan(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void briefSaturationsOfRandomNodesMoveNoPrimaries(long seed) {
+        TestCluster cluster = TestCluster.create(seed, 15, 62);
+        startZipfLoad(cluster, 0.3);
+        cluster.runFor(ofSeconds(70));
+        cluster.protocol.transfers.clear();
+
+        for (int index = 0; index < 60; index++) {
+            TestNode node = cluster.getNode(cluster.random.nextInt(15));
+            node.saturated = true;
+            cluster.runFor(ofMillis(1_500));
+            node.saturated = false;
+        }
+
+        assertThat(cluster.protocol.transfers).isEmpty();
+    }
+
     @Test
     void threeNodesReachTheTargetRatioWithEverySeed() {
         for (long seed = 1; seed <= 24; seed++) {

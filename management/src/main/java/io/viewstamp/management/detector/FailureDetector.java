@@ -41,9 +41,6 @@ public final class FailureDetector {
     private static final long NOTABLE_SYNC_NANOS = MILLISECONDS.toNanos(50);
     private static final int NOTABLE_LOOP_DELAY_MILLIS = 20;
 
-    /** A renewal has 1.13 s at a TTL of 2 s, which must cover the tolerated stall and the view change. */
-    private static final long MAX_SUSPECT_DELAY_NANOS = MILLISECONDS.toNanos(350);
-
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
     private static final int POLLS_PER_TICK = 8;
     private static final int MIN_STALL_POLLS = 3;
@@ -440,8 +437,7 @@ public final class FailureDetector {
 
         long typicalNanos = Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos);
         // The measured delays of the suspect include the pauses of this node.
-        long suspectNanos = Math.min(
-                MAX_SUSPECT_DELAY_NANOS, suspect.delay.getCurrentNanos(nowNanos) - ownDelay.getCurrentNanos(nowNanos));
+        long suspectNanos = suspect.delay.getTolerableNanos(nowNanos) - ownDelay.getCurrentNanos(nowNanos);
         return Math.max(minStallNanos, STALL_TO_DELAY_RATIO * Math.max(typicalNanos, suspectNanos));
     }
 

@@ -52,7 +52,9 @@ public final class HealthModel {
     private final GroupDirectory directory;
     private final Intents intents;
     private final NodeConditions conditions;
+    private final FailureDetector detector;
     private final PeerObserver observer;
+    private final Saturations saturations = new Saturations();
     private Runnable onChanged = () -> {};
 
     /** Includes the present verdicts, as those include the lasting ones. */
@@ -64,6 +66,7 @@ public final class HealthModel {
     private Map<String, List<Complaint>> complaintsByObserver = Map.of();
     private Set<String> failedNodes = Set.of();
     private Set<String> saturatedNodes = Set.of();
+    private Set<String> lastingSaturatedNodes = Set.of();
     private boolean isMajorityFaulty;
     private boolean overloaded;
     private long ticksSinceDerivation;
@@ -84,6 +87,7 @@ public final class HealthModel {
         this.directory = directory;
         this.intents = intents;
         this.conditions = conditions;
+        this.detector = detector;
         observer = new PeerObserver(
                 host, membership, detector, settings.replacementTimeout().toNanos());
     }
@@ -97,6 +101,7 @@ public final class HealthModel {
 
     public void onHeartbeat(String sender, Heartbeat heartbeat) {
         observer.onHeartbeat(sender, heartbeat);
+        saturations.addReport(sender, heartbeat.getLoopLoad().getSaturated(), host.getNanoTime());
     }
 
     public void onProbeResponse(String node, long sentNanos) {
@@ -118,6 +123,11 @@ public final class HealthModel {
     /** Returns true if {@code node} is this one or a peer, and has had no CPU time to spare in the last seconds. */
     public boolean isSaturated(String node) {
         return saturatedNodes.contains(node);
+    }
+
+    /** Returns true if {@code node} has been saturated for so long that it must give away load. */
+    public boolean needsRelief(String node) {
+        return lastingSaturatedNodes.contains(node);
     }
 
     /** Returns true while most nodes are slow or saturated, so that an optional move would only add work. */
@@ -174,7 +184,7 @@ public final class HealthModel {
     }
 
     private void updateVerdicts() {
-        List<Object> previous = List.of(recent, present, lasting, overloaded, saturatedNodes);
+        List<Object> previous = List.of(recent, present, lasting, overloaded, saturatedNodes, lastingSaturatedNodes);
         Map<String, List<Complaint>> complaints = collectComplaints();
         Set<String> failures = Set.copyOf(membership.getFailedNodes());
         if (++ticksSinceDerivation >= MAX_DERIVATION_INTERVAL_TICKS
@@ -185,7 +195,9 @@ public final class HealthModel {
             failedNodes = failures;
             deriveVerdicts();
         }
-        saturatedNodes = observer.listSaturatedNodes(ownName);
+        saturations.addReport(ownName, detector.getOwnLoad().getSaturated(), host.getNanoTime());
+        saturatedNodes = saturations.listRecentNodes(host.getNanoTime());
+        lastingSaturatedNodes = saturations.listLastingNodes();
         overloaded = isMajorityFaulty
                 || observer.isMedianPeerOverloaded()
                 || 2 * saturatedNodes.size() > observer.getPeerCount() + 1;
@@ -198,7 +210,9 @@ public final class HealthModel {
             health = next;
             host.onHealthChanged(next);
         }
-        if (healthChanged || !previous.equals(List.of(recent, present, lasting, overloaded, saturatedNodes))) {
+        if (healthChanged
+                || !previous.equals(
+                        List.of(recent, present, lasting, overloaded, saturatedNodes, lastingSaturatedNodes))) {
             onChanged.run();
         }
     }

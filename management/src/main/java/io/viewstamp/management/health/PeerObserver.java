@@ -1,7 +1,6 @@
 package io.viewstamp.management.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.Member.State;
@@ -15,7 +14,6 @@ import io.viewstamp.management.wire.MemberEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -35,9 +33,6 @@ final class PeerObserver {
     /** In events per second. A smaller increase overloads no healthy node. */
     private static final long OVERLOAD_RATE_MARGIN = 2_000;
 
-    /** A node near its limit is saturated only now and then. */
-    private static final long SATURATION_HOLD_NANOS = SECONDS.toNanos(5);
-
     private static final int RATE_SMOOTHING_DIVISOR = 16;
 
     /** A probe and its response wait for each loop several times. */
@@ -48,7 +43,6 @@ final class PeerObserver {
     private final FailureDetector detector;
     private final long replacementTimeoutNanos;
     private final Map<String, PeerRecord> records = new TreeMap<>();
-    private final Map<String, Long> saturationNanosByNode = new TreeMap<>();
     private final SyncSamples ownSyncSamples = new SyncSamples();
     private final DelayScore ownSyncs;
 
@@ -83,16 +77,6 @@ final class PeerObserver {
         return records.size();
     }
 
-    /** Returns the peers, and this node, that are saturated or were a few seconds ago. */
-    Set<String> listSaturatedNodes(String ownName) {
-        long nowNanos = host.getNanoTime();
-        if (detector.getOwnLoad().getSaturated()) {
-            saturationNanosByNode.put(ownName, nowNanos);
-        }
-        saturationNanosByNode.values().removeIf(timeNanos -> nowNanos - timeNanos > SATURATION_HOLD_NANOS);
-        return Set.copyOf(saturationNanosByNode.keySet());
-    }
-
     void onProbeResponse(String node, long sentNanos) {
         PeerRecord record = records.get(node);
         if (record != null) {
@@ -110,9 +94,6 @@ final class PeerObserver {
         delays.probes.onHeartbeat(nowNanos);
         delays.load = heartbeat.getLoopLoad();
         delays.reportsLoad = heartbeat.hasLoopLoad();
-        if (delays.load.getSaturated()) {
-            saturationNanosByNode.put(node, nowNanos);
-        }
         long syncNanos = delays.syncSamples.extractDurationNanos(heartbeat);
         if (syncNanos >= 0) {
             delays.syncs.addDelay(syncNanos, nowNanos);

@@ -19,7 +19,7 @@ final class ConvergenceDetector {
     /** When the load of the whole cluster changes, the primaries publish their new rates over this time. */
     private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private record NodeState(int primaryCount, long requestRate, boolean canTakePrimary) {}
+    private record NodeState(int primaryCount, long requestRate, boolean impaired, boolean needsRelief) {}
 
     private final ManagerHost host;
     private final ClusterView cluster;
@@ -72,7 +72,8 @@ final class ConvergenceDetector {
         NodeState state = getState(node);
         return reference == null
                 || state.primaryCount() != reference.primaryCount()
-                || state.canTakePrimary() != reference.canTakePrimary()
+                || state.impaired() != reference.impaired()
+                || state.needsRelief() != reference.needsRelief()
                 || Math.abs(state.requestRate() - reference.requestRate())
                         > MAX_RATE_NOISE * Math.max((double) reference.requestRate(), meanRate);
     }
@@ -81,6 +82,7 @@ final class ConvergenceDetector {
         return new NodeState(
                 cluster.getLoad(node).getPrimaryCount(),
                 cluster.getLoad(node).getRequestRate(),
-                cluster.canTakePrimary(node));
+                cluster.health().isImpaired(node),
+                cluster.health().needsRelief(node));
     }
 }

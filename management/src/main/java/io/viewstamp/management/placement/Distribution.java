@@ -23,7 +23,7 @@ record Distribution(double min, double mean, double max) {
 
     boolean isNearMean(double count) {
         return Math.abs(count - mean)
-                < Math.max(Math.min(MAX_TOLERATED_DEVIATION, mean / 4), MIN_TOLERATED_FRACTION * mean);
+                < Math.max(Math.min(MAX_TOLERATED_DEVIATION, mean / 3), MIN_TOLERATED_FRACTION * mean);
     }
 
     /**

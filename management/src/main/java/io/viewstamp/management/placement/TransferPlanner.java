@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans the transfers that balance primaries: first their counts, then their request rates. While a count is outside the
  * tolerance, a transfer for the rates never raises the sum of squared counts, and afterwards it keeps all counts inside.
- * So neither goal undoes the other. Only a saturated node, which accepts no exchange, disregards the counts. See journal/decisions/primary-placement.md.
+ * So neither goal undoes the other. Only a node that stays saturated, which accepts no exchange, disregards the counts. See journal/decisions/primary-placement.md.
  */
 final class TransferPlanner {
     /** In requests per second. Below it, a node gains nothing from a transfer. */
@@ -116,7 +116,7 @@ final class TransferPlanner {
         long ownRate = getNodeRate(ownName);
         List<Transfer> allowed = transfers.stream()
                 .filter(transfer -> cluster.conditions().hasReport(transfer.destination())
-                        && (cluster.health().isSaturated(ownName)
+                        && (cluster.health().needsRelief(ownName)
                                 || keepsCountsBalanced(ownName, transfer.destination(), counts)))
                 .toList();
         return allowed.stream()
@@ -166,7 +166,7 @@ final class TransferPlanner {
     }
 
     private boolean isBusy(String node, double meanRate) {
-        double lowerBound = cluster.health().isSaturated(node) ? meanRate : Math.max(meanRate, maxGroupRate);
+        double lowerBound = cluster.health().needsRelief(node) ? meanRate : Math.max(meanRate, maxGroupRate);
         return getNodeRate(node) >= Math.max(MIN_SOURCE_RATE, lowerBound * MIN_SOURCE_RATE_TO_BOUND);
     }
 

@@ -25,6 +25,9 @@ final class GroupNotifier {
     /** After a failure, covers the view changes of the groups in use, and the backlog of their requests. */
     private static final int FAILOVER_DELAY_TICKS = 15;
 
+    /** A short starvation is over by then, and the balancer need not return hundreds of idle primaries. */
+    private static final int SLOW_NODE_DELAY_TICKS = 150;
+
     /** The other groups then follow over at least this many ticks. */
     private static final int FAILOVER_SPREAD_TICKS = 50;
 
@@ -49,9 +52,9 @@ final class GroupNotifier {
     }
 
     /** A node has become unreachable. The view changes of unused groups must not delay those that clients wait for. */
-    void notifyOfFailure(Collection<HostedGroup> groups) {
+    void notifyOfFailure(Collection<HostedGroup> groups, boolean isSlowNode) {
         if (!hasPendingEvents()) {
-            remainingDelayTicks = FAILOVER_DELAY_TICKS;
+            remainingDelayTicks = isSlowNode ? SLOW_NODE_DELAY_TICKS : FAILOVER_DELAY_TICKS;
         }
         deliverOrQueue(
                 groups,

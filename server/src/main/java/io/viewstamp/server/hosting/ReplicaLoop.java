@@ -468,7 +468,7 @@ public final class ReplicaLoop implements GroupOwner {
         if (reachable) {
             notifier.notifyGroups(groups.values(), GroupNotifier.REACHABILITY_CHANGE);
         } else {
-            notifier.notifyOfFailure(groups.values());
+            notifier.notifyOfFailure(groups.values(), peers.isSlowNode(node));
         }
     }
 

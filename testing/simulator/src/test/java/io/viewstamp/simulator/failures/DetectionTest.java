@@ -106,6 +106,22 @@ class DetectionTest extends ScriptedFailureTest {
     }
 
     @Test
+    void longPauseDoesNotDelayTheNextViewChange() {
+        startCluster();
+        writeFor(2_000);
+        cluster.getNode(primary).pause(900);
+        writeFor(2_000);
+        cluster.run(primary, Requests.transferPrimary(ScriptedClient.NAMESPACE, primary));
+        writeFor(1_000);
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(900);
+        writeFor(250);
+
+        assertThat(countViewChanges()).isGreaterThan(initialCount);
+    }
+
+    @Test
     void pausesThatEveryNodeHasCauseNoViewChange() {
         startCluster();
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).pause(150));

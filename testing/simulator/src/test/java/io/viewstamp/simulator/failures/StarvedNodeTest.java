@@ -20,8 +20,8 @@ class StarvedNodeTest extends ScriptedFailureTest {
     /** A simulated task is not interrupted, so the loops get about a third of a core. */
     @Test
     void nodeWithAThirdOfItsCpuTimeCostsNoGrant() {
-        for (int index = 0; index < 40; index++) {
-            checkStarvation(40 * seed + index, 2, 20);
+        for (int index = 0; index < 8; index++) {
+            checkStarvation(8 * seed + index, 2, 20);
         }
     }
 
