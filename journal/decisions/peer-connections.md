@@ -9,7 +9,7 @@ milliseconds. After a partition, TCP waits out its retransmission backoff, which
 
 | Question | Options | Choice |
 |---|---|---|
-| Direction | One connection per pair, or one per direction | One per direction. It needs no tie-break for simultaneous opens and works when the two nodes have different loop counts. It costs twice the descriptors, and TCP acknowledgements cannot ride on replies. The shared connection was not built or measured. |
+| Direction | One connection per pair, or one per direction | One per direction. It needs no tie-break for simultaneous opens and works when the two nodes have different loop counts. It costs twice the descriptors, and TCP acknowledgements cannot ride on replies. Replication later got [a shared connection](duplex-connections.md). |
 | Loop of a connection | One connection and a hand-off per message, or one per loop | One per replica loop. A group's loop is its id modulo the loop count, and the accepting node moves the connection to the loop that the handshake names. With equal loop counts no replication message crosses a loop. |
 | Silent connection | `TCP_USER_TIMEOUT`, ping messages, or receiver acknowledgements | The receiver returns its frame count every 400 ms while bytes arrive; five sweeps without one replace the connection. The socket option is blind behind a proxy and absent with NIO. A ping waits behind the data on a throttled link and would end a healthy transfer. |
 | Silent connect | A short timeout, or overlapping attempts | Overlapping: a new attempt every 300 to 600 ms, each with 5 s. A short timeout would never connect over a slow link. |
