@@ -17,6 +17,9 @@ public abstract class QueuedRequest {
     /** The time from the arrival to the latest attempt to dispatch it. */
     public long queueDelayNanos;
 
+    /** Its client was refused recently, and goes first. */
+    boolean goesFirst;
+
     protected QueuedRequest(ClientRequest request, int queueWeight, long arrivalNanos) {
         this.request = request;
         this.queueWeight = queueWeight;

@@ -1,16 +1,19 @@
 package io.viewstamp.server.admission;
 
 import io.viewstamp.server.transport.Loop;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
-/** The clients of one queue that were refused and have not returned yet, by their backlog keys. */
+/** The recently refused clients of one queue, by their backlog keys, and how often each may still go first. */
 final class RefusedClients {
+    /** A refusal leaves its client a window of few calls, so one turn would serve it far less than the others. */
+    static final int PRIORITY_TURN_COUNT = 4;
+
     private static final long RETENTION_NANOS = 2 * RequestScheduler.MAX_RETRY_DELAY_NANOS;
 
     private final Loop loop;
-    private Set<Object> recentKeys = Set.of();
-    private Set<Object> earlierKeys = Set.of();
+    private Map<Object, Integer> recentCounts = new HashMap<>(0);
+    private Map<Object, Integer> earlierCounts = new HashMap<>(0);
     private boolean isExpiryScheduled;
 
     RefusedClients(Loop loop) {
@@ -18,16 +21,21 @@ final class RefusedClients {
     }
 
     void add(Object key) {
-        if (recentKeys.isEmpty()) {
-            recentKeys = new HashSet<>();
-        }
-        recentKeys.add(key);
+        earlierCounts.remove(key);
+        recentCounts.put(key, PRIORITY_TURN_COUNT);
         scheduleExpiry();
     }
 
-    boolean remove(Object key) {
-        return (recentKeys.contains(key) && recentKeys.remove(key))
-                || (earlierKeys.contains(key) && earlierKeys.remove(key));
+    boolean tryTakePriorityTurn(Object key) {
+        return tryDecrement(recentCounts, key) || tryDecrement(earlierCounts, key);
+    }
+
+    private static boolean tryDecrement(Map<Object, Integer> counts, Object key) {
+        Integer count = counts.remove(key);
+        if (count != null && count > 1) {
+            counts.put(key, count - 1);
+        }
+        return count != null;
     }
 
     private void scheduleExpiry() {
@@ -39,9 +47,9 @@ final class RefusedClients {
 
     private void expireKeys() {
         isExpiryScheduled = false;
-        earlierKeys = recentKeys;
-        recentKeys = Set.of();
-        if (!earlierKeys.isEmpty()) {
+        earlierCounts = recentCounts;
+        recentCounts = new HashMap<>(0);
+        if (!earlierCounts.isEmpty()) {
             scheduleExpiry();
         }
     }

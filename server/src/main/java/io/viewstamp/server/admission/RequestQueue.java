@@ -82,21 +82,24 @@ public final class RequestQueue<R extends QueuedRequest> {
     public void add(R request) {
         long nowNanos = loop.getNanoTime();
         boolean isAttempted = isEmpty() && scheduler.hasSpareBudget(nowNanos);
-        if (isAttempted && (tryRefuse(request, nowNanos) || tryDispatch(request))) {
+        // A request that was late in its socket is refused at once, so that its client stops sending.
+        if (tryRefuse(request, nowNanos) || (isAttempted && tryDispatch(request))) {
             return;
         }
         Object key = request.getBacklogKey();
         Backlog backlog = backlogsByKey.get(key);
-        boolean goesFirst = backlog == null && refusedClients.remove(key);
+        request.goesFirst = backlog == null
+                ? refusedClients.tryTakePriorityTurn(key)
+                : backlog.requests.getFirst().goesFirst && backlog.weight < TURN_WEIGHT;
         long waitNanos = estimateWaitNanos((backlog == null ? 0 : backlog.weight) + request.queueWeight);
-        if (!goesFirst && waitNanos > request.getMaxWaitNanos()) {
+        if (!request.goesFirst && waitNanos > request.getMaxWaitNanos()) {
             dispatcher.refuse(request, createLateRefusal(request, waitNanos));
             return;
         }
         if (backlog == null) {
             backlog = new Backlog();
             backlogsByKey.put(key, backlog);
-            if (goesFirst) {
+            if (request.goesFirst) {
                 backlogs.addFirst(backlog);
             } else {
                 backlogs.add(backlog);
@@ -176,9 +179,11 @@ public final class RequestQueue<R extends QueuedRequest> {
 
     private Failure createLateRefusal(R request, long waitNanos) {
         refusedClients.add(request.getBacklogKey());
-        return scheduler.createRefusal(
-                request.queueWeight,
-                "requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-                        + " ms for the event loop, too long for timeout_millis=" + request.request.timeoutMillis());
+        String message = "requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)
+                + " ms for the event loop, too long for timeout_millis=" + request.request.timeoutMillis();
+        // Such a call has spent its timeout in the client's pause. Another long pause would only repeat that.
+        return request.goesFirst
+                ? Failures.createOverloaded(message)
+                : scheduler.createRefusal(request.queueWeight, message);
     }
 }

@@ -195,8 +195,15 @@ public final class RequestScheduler {
         return Failure.newBuilder()
                 .setCode(FailureCode.OVERLOADED)
                 .setMessage(message)
-                .setRetryDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(
-                        Math.max(loop.getRandom().nextLong(delayNanos + 1), MIN_RETRY_DELAY_NANOS)))
+                .setRetryDelayMillis(drawRetryDelayMillis())
                 .build();
+    }
+
+    /** Also serves the refusals for a lack of buffers, which accompany an overload with large requests. */
+    public int drawRetryDelayMillis() {
+        long maxDelayNanos = retryNanos - loop.getNanoTime();
+        long delayNanos =
+                maxDelayNanos > MIN_RETRY_DELAY_NANOS ? loop.getRandom().nextLong(maxDelayNanos + 1) : 0;
+        return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(delayNanos, MIN_RETRY_DELAY_NANOS));
     }
 }

@@ -142,8 +142,7 @@ public final class ClientConnection implements ChannelListener {
         if (requests.tryReserveParsedRequest(request, shape.estimateParsedBytes())) {
             onRequest(request, length, shape.estimateParsedBytes());
         } else {
-            send(Failures.createOverloaded(
-                    request.id(), context.budget().getBuffers().createRefusal()));
+            send(createBufferRefusal(request.id()));
         }
     }
 
@@ -221,9 +220,18 @@ public final class ClientConnection implements ChannelListener {
         long requestId = readRequestId(CodedInputStream.newInstance(prefix), message);
         send(
                 refused
-                        ? Failures.createOverloaded(
-                                requestId, context.budget().getBuffers().createRefusal())
+                        ? createBufferRefusal(requestId)
                         : Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, message));
+    }
+
+    private Response createBufferRefusal(long requestId) {
+        int delayMillis =
+                replicaLoops.get(loop.getIndex()).getRequestScheduler().drawRetryDelayMillis();
+        return Response.newBuilder()
+                .setId(requestId)
+                .setFailure(context.budget().getBuffers().createRefusal().toBuilder()
+                        .setRetryDelayMillis(delayMillis))
+                .build();
     }
 
     /** Reads the id of a request that is refused without being parsed. */

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -214,6 +216,33 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
         runPeriod(0);
 
         assertThat(dispatched.getFirst().caller).isSameAs(second.caller);
+    }
+
+    @Test
+    void staleCallOfAReturningClientCausesNoFurtherLongPause() {
+        addRequests(first, 100_000, 1, 0);
+        runPeriod(TARGET_NANOS / 100);
+        drawRetryDelays(10_000);
+
+        for (int count = 0; count < 3; count++) {
+            addRequests(second, 1, 1, 1);
+            loop.nowMillis += 1;
+            runPeriod(TARGET_NANOS / 100);
+        }
+
+        assertThat(second.responses)
+                .map(response -> response.getFailure().getRetryDelayMillis() == 20)
+                .containsExactly(false, true, true);
+    }
+
+    @Test
+    void requestThatWasLateInItsSocketIsRefusedWithoutATurn() {
+        addRequests(first, 10_000, 1, 0);
+
+        Request read = TestSource.createRead().setId(1).setTimeoutMillis(900).build();
+        queue.add(second.caller.tryOpen(ClientRequest.fromMessage(read), 1, -TimeUnit.MILLISECONDS.toNanos(301)));
+
+        assertThat(second.responses).hasSize(1);
     }
 
     @Test
