@@ -276,7 +276,8 @@ class OwnerStreamTest {
             }
         }
 
-        assertThat(completedTables).hasSizeGreaterThan(responseCount * 9 / 10);
+        int completedCount = completedTables.size();
+        assertThat(completedCount).isGreaterThan(responseCount * 9 / 10);
         for (Map.Entry<Long, Map<Integer, Owner>> table : completedTables) {
             assertThat(table.getValue()
                             .equals(history.floorEntry(table.getKey()).getValue()))
