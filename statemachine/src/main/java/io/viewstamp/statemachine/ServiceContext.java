@@ -70,6 +70,11 @@ public interface ServiceContext {
         return true;
     }
 
+    /** Returns true while requests have been waiting for the CPU time of this event loop. */
+    default boolean isLoopSaturated() {
+        return false;
+    }
+
     /** Calls {@code step} until it returns false, in turn with those of other groups, and only with delivery capacity. */
     default void scheduleDelivery(BooleanSupplier step) {
         runInNextIteration(() -> {

@@ -29,19 +29,26 @@ public final class DeliveryWindow {
 
     private final Loop loop;
     private final List<Loop> replicaLoops;
+    private final RequestScheduler scheduler;
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>();
     private long windowNanos = MIN_WINDOW_NANOS;
     private long chargedNanos;
     private boolean isAwaitingFlush;
     private boolean isDrainScheduled;
 
-    public DeliveryWindow(Loop loop, List<Loop> replicaLoops) {
+    public DeliveryWindow(Loop loop, List<Loop> replicaLoops, RequestScheduler scheduler) {
+        this.scheduler = scheduler;
         this.loop = loop;
         this.replicaLoops = replicaLoops;
     }
 
     public boolean hasCapacity() {
         return chargedNanos < windowNanos;
+    }
+
+    /** Returns true while the streams compete with a lasting backlog of requests. */
+    public boolean isLoopSaturated() {
+        return scheduler.estimateWaitNanos(RequestScheduler.BURST_WEIGHT) > 0;
     }
 
     /** A connection's responses of one iteration share a system call, which the one that {@code isFirst} pays. */

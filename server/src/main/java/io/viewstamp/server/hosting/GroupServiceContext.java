@@ -137,6 +137,11 @@ final class GroupServiceContext implements ServiceContext {
     }
 
     @Override
+    public boolean isLoopSaturated() {
+        return deliveryWindow.isLoopSaturated();
+    }
+
+    @Override
     public void scheduleDelivery(BooleanSupplier step) {
         boolean[] hasNextStep = {false};
         Runnable task = createServiceTask(() -> hasNextStep[0] = step.getAsBoolean());

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 
 class DeliveryWindowTest {
     private final TestLoop loop = new TestLoop();
-    private final DeliveryWindow window = new DeliveryWindow(loop.loop, List.of(loop.loop));
+    private final DeliveryWindow window =
+            new DeliveryWindow(loop.loop, List.of(loop.loop), new RequestScheduler(loop.loop));
 
     /** Returns a counter of the responses that the group has sent. */
     private int[] addGroup(int responseCount, int responseBytes) {

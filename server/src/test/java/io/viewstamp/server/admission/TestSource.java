@@ -23,7 +23,13 @@ final class TestSource extends RequestSource {
 
     TestSource(TestLoop testLoop, RequestLimit.GroupShare share) {
         loop = testLoop.loop;
-        caller = new GroupCaller(this, null, () -> routeNotice, share, new DeliveryWindow(loop, List.of(loop)), loop);
+        caller = new GroupCaller(
+                this,
+                null,
+                () -> routeNotice,
+                share,
+                new DeliveryWindow(loop, List.of(loop), new RequestScheduler(loop)),
+                loop);
     }
 
     static Request.Builder createRead() {

@@ -3,92 +3,130 @@ package io.viewstamp.statemachine.watch;
 import io.viewstamp.statemachine.ServiceContext;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the bytes per second of a member's streams of owners. Thousands of routers need gigabytes for the table of a large
- * set, and the sockets accept those long before the network has carried them, beside the renewals and the group's log.
+ * Limits the rate of a member's updates of owners. Thousands of routers need gigabytes for the table of a large set, and the
+ * sockets accept those long before the network has carried them. They also need one packet each per change, which an
+ * overloaded node saves by sending several changes at once.
  */
 final class TransferPacer {
     static final long BYTES_PER_MILLISECOND = 128 * 1024;
     static final long MAX_BURST_BYTES = 8L << 20;
 
-    /** The few changes for a router that is up to date do not wait behind the tables of new ones. */
-    private static final int MAX_UNPACED_BYTES = 2048;
+    /** Applies to the rate during an overload. */
+    static final int OVERLOAD_DIVISOR = 4;
 
-    /** Applies to the rate while renewals are late. */
-    static final int BACKLOG_DIVISOR = 4;
+    /** The least that an update counts during an overload, which allows 2,048 a second. */
+    static final int OVERLOAD_UPDATE_BYTES = 16 * 1024;
 
-    private static final long NANOS_PER_MILLISECOND = 1_000_000;
+    /** The pace relieves the node, so an overload that is not seen for a moment may not have ended. */
+    static final long OVERLOAD_MILLIS = 1000;
+
+    /** A smaller update counts only during an overload, and never waits behind a larger one. */
+    static final int MAX_SMALL_UPDATE_BYTES = 2048;
 
     private final ServiceContext context;
+    private final Queue smallUpdates = new Queue();
+    private final Queue largeUpdates = new Queue();
+    private long refillMillis;
+    private long overloadEndMillis = Long.MIN_VALUE;
 
-    /** These count as not behind, so that only {@link #resumeStreams} schedules them. */
-    private final SequencedSet<ResponseStream> waitingStreams = new LinkedHashSet<>();
+    private static final class Queue {
+        /** These count as not behind, so that only {@link #resumeStreams} schedules them. */
+        final SequencedSet<ResponseStream> waitingStreams = new LinkedHashSet<>(0);
 
-    /** These have waited, and precede {@link #waitingStreams}. */
-    private final SequencedSet<ResponseStream> resumedStreams = new LinkedHashSet<>();
+        /** These have waited, and precede {@link #waitingStreams}. */
+        final SequencedSet<ResponseStream> resumedStreams = new LinkedHashSet<>(0);
 
-    private long availableBytes = MAX_BURST_BYTES;
-    private long refillNanos;
-    private int lastResponseBytes;
+        long availableBytes = MAX_BURST_BYTES;
+        int lastCostBytes;
+
+        boolean tryStartResponse(ResponseStream stream, int costBytes, boolean hasWaited) {
+            lastCostBytes = costBytes;
+            if (availableBytes > 0 && (hasWaited || waitingStreams.isEmpty())) {
+                availableBytes -= costBytes;
+                return true;
+            }
+            stream.isBehind = false;
+            if (hasWaited) {
+                waitingStreams.addFirst(stream);
+            } else {
+                waitingStreams.addLast(stream);
+            }
+            return false;
+        }
+
+        /** Schedules as many streams as the available bytes suffice for, if each costs as much as the last one. */
+        void resumeStreams() {
+            for (long remainingBytes = availableBytes;
+                    remainingBytes > 0 && !waitingStreams.isEmpty();
+                    remainingBytes -= lastCostBytes) {
+                ResponseStream stream = waitingStreams.removeFirst();
+                resumedStreams.add(stream);
+                stream.markBehind();
+            }
+        }
+
+        void addBytes(long addedBytes) {
+            availableBytes = Math.min(MAX_BURST_BYTES, availableBytes + addedBytes);
+        }
+
+        void removeStream(ResponseStream stream) {
+            waitingStreams.remove(stream);
+            resumedStreams.remove(stream);
+        }
+    }
 
     TransferPacer(ServiceContext context) {
         this.context = context;
-        this.refillNanos = context.getNanoTime();
+        this.refillMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime());
     }
 
     /** Returns true if {@code stream} may send {@code sizeBytes} now. Otherwise a later tick marks it as behind again. */
     boolean tryStartResponse(ResponseStream stream, int sizeBytes) {
-        boolean hasWaited = resumedStreams.remove(stream);
-        if (sizeBytes <= MAX_UNPACED_BYTES) {
-            return true;
-        }
-        lastResponseBytes = sizeBytes;
         refillBytes();
-        if (availableBytes > 0 && (hasWaited || waitingStreams.isEmpty())) {
-            availableBytes -= sizeBytes;
-            return true;
-        }
-        stream.isBehind = false;
-        if (hasWaited) {
-            waitingStreams.addFirst(stream);
-        } else {
-            waitingStreams.addLast(stream);
-        }
-        return false;
+        boolean isSmall = sizeBytes <= MAX_SMALL_UPDATE_BYTES;
+        int costBytes = isSmall ? 0 : sizeBytes;
+        boolean hasWaited = smallUpdates.resumedStreams.remove(stream) || largeUpdates.resumedStreams.remove(stream);
+        return (isSmall ? smallUpdates : largeUpdates)
+                .tryStartResponse(
+                        stream, isOverloaded() ? Math.max(costBytes, OVERLOAD_UPDATE_BYTES) : costBytes, hasWaited);
     }
 
     boolean hasWaitingStreams() {
-        return !waitingStreams.isEmpty();
+        return !smallUpdates.waitingStreams.isEmpty() || !largeUpdates.waitingStreams.isEmpty();
     }
 
-    /** Schedules as many streams as the available bytes suffice for, if their responses are as large as the last one. */
     void resumeStreams() {
-        if (waitingStreams.isEmpty()) {
-            return;
-        }
-        refillBytes();
-        for (long remainingBytes = availableBytes;
-                remainingBytes > 0 && !waitingStreams.isEmpty();
-                remainingBytes -= lastResponseBytes) {
-            ResponseStream stream = waitingStreams.removeFirst();
-            resumedStreams.add(stream);
-            stream.markBehind();
+        if (hasWaitingStreams()) {
+            refillBytes();
+            smallUpdates.resumeStreams();
+            largeUpdates.resumeStreams();
         }
     }
 
     void removeStream(ResponseStream stream) {
-        waitingStreams.remove(stream);
-        resumedStreams.remove(stream);
+        smallUpdates.removeStream(stream);
+        largeUpdates.removeStream(stream);
+    }
+
+    private boolean isOverloaded() {
+        return refillMillis < overloadEndMillis;
     }
 
     private void refillBytes() {
-        long elapsedMillis = (context.getNanoTime() - refillNanos) / NANOS_PER_MILLISECOND;
-        if (elapsedMillis > 0) {
-            refillNanos += elapsedMillis * NANOS_PER_MILLISECOND;
-            long addedBytes =
-                    elapsedMillis * BYTES_PER_MILLISECOND / (context.mayRenewalsBeWaiting() ? BACKLOG_DIVISOR : 1);
-            availableBytes = Math.min(MAX_BURST_BYTES, availableBytes + addedBytes);
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime());
+        if (nowMillis == refillMillis) {
+            return;
         }
+        long elapsedMillis = nowMillis - refillMillis;
+        refillMillis = nowMillis;
+        if (context.isLoopSaturated() || context.mayRenewalsBeWaiting()) {
+            overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
+        }
+        long addedBytes = elapsedMillis * BYTES_PER_MILLISECOND / (isOverloaded() ? OVERLOAD_DIVISOR : 1);
+        smallUpdates.addBytes(addedBytes);
+        largeUpdates.addBytes(addedBytes);
     }
 }

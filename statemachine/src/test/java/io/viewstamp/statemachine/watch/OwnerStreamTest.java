@@ -323,7 +323,7 @@ class OwnerStreamTest {
         fleet.group.runUntilIdle();
 
         long expectedBytes = TransferPacer.MAX_BURST_BYTES
-                + 100 * TransferPacer.BYTES_PER_MILLISECOND / (areRenewalsLate ? TransferPacer.BACKLOG_DIVISOR : 1);
+                + 100 * TransferPacer.BYTES_PER_MILLISECOND / (areRenewalsLate ? TransferPacer.OVERLOAD_DIVISOR : 1);
         assertThat(TestCaller.countReceivedBytes(callers))
                 .isBetween(expectedBytes - 2 * tableBytes, expectedBytes + 2 * tableBytes);
         assertThat(callers).allMatch(caller -> !caller.responses.isEmpty());
@@ -331,6 +331,30 @@ class OwnerStreamTest {
         assertThat(current.table).isEqualTo(expected);
         fleet.runFor(2000);
         assertThat(observers).allMatch(observer -> observer.table.equals(expected));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overloadedMemberSendsSeveralChangesInOneUpdate(boolean isOverloaded) {
+        Grant grant = fleet.start(1).getFirst().grants.firstEntry().getValue();
+        List<Observer> observers =
+                Stream.generate(this::openObserver).limit(1000).toList();
+        int[] responseCount = {0};
+        observers.forEach(observer -> observer.caller.onSend = () -> responseCount[0]++);
+        fleet.group.mayRenewalsBeWaiting = isOverloaded;
+
+        for (int count = 0; count < 20; count++) {
+            fleet.runFor(100);
+            proclaim(grant, "v" + count);
+            fleet.group.runUntilIdle();
+        }
+
+        assertThat(responseCount[0]).isBetween(isOverloaded ? 4000 : 20_000, isOverloaded ? 4600 : 20_000);
+        fleet.runFor(600);
+        assertThat(observers)
+                .extracting(observer ->
+                        observer.caller.responses.getLast().getObserveShardSet().getRevision())
+                .containsOnly(fleet.group.getRevision());
     }
 
     /** Returns the number of observers that one change reaches in each iteration, if one takes {@code iterationMillis}. */
