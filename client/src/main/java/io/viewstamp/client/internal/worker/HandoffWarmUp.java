@@ -43,7 +43,10 @@ final class HandoffWarmUp implements ShardListener {
                 .setKind(Grant.Kind.SHARD);
         PreparationList.Builder preparation =
                 PreparationList.newBuilder().setShardSet(SHARD_SET).addShards(0).addIds(1);
-        dispatchUpdate(session, GrantsUpdate.newBuilder().addPreparations(preparation));
+        // Below feature level 5, a resignation has another command.
+        dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant.clone().setReleaseRequested(true)));
+        grant.setToken(token.token() + 1);
+        dispatchUpdate(session, GrantsUpdate.newBuilder().setAcceptsResignShards(true).addPreparations(preparation));
         dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant).addPreparations(preparation.setIds(0, 0)));
         membership.getOwnership(0).ifPresent(Leadership::getDeadlineNanos);
         dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant.setReleaseRequested(true)));
@@ -53,7 +56,6 @@ final class HandoffWarmUp implements ShardListener {
     /** Encodes and parses {@code update} first, which loads that code too. */
     private static void dispatchUpdate(DefaultSession session, GrantsUpdate.Builder update) {
         try {
-            update.setAcceptsResignShards(true);
             session.dispatchUpdate(GrantsUpdate.parseFrom(update.build().toByteString()));
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("cannot parse update=" + update, e);

@@ -12,6 +12,7 @@ import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.ResignShardsRequest;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -324,7 +325,8 @@ class ShardsTest {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         Process listing = new ProcessBuilder(jcmd, Long.toString(worker.pid()), "VM.class_hierarchy").start();
         assertThat(listing.inputReader().lines().filter(line -> line.contains("io.viewstamp.protocol.Re")))
-                .anyMatch(line -> line.contains(ResignRequest.Builder.class.getName()));
+                .anyMatch(line -> line.contains(ResignRequest.Builder.class.getName()))
+                .anyMatch(line -> line.contains(ResignShardsRequest.Builder.class.getName()));
     }
 
     @Test
