@@ -37,6 +37,7 @@ A restore or forced recovery creates a new group. The Java and Python clients en
 
 A table in several parts is not a snapshot. Each part shows the state at its time, and another pass sends what has changed since the oldest part. A slow observer therefore holds three numbers on the node.
 The same rule lets new observers share a whole table that is up to a second old while the owners keep changing.
+Later, [updates were shared in that way too, and paced](../bugs/routers-overload-members.md).
 
 **Grants** resume by token as well. A release request has no revision, so it is always listed.
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The streams of the owners of shard sets. A stream sends the shards that have changed since its revision in one pass of one
  * or more parts, and repeats that until a pass shows one state. A pass of one part always does, so a stream completes
- * its table although the owners keep changing. See journal/decisions/fan-out.md.
+ * its table although the owners keep changing. See journal/bugs/routers-overload-members.md.
  */
 final class ShardOwnerStreams {
     /** Stands for a table without owners. */
