@@ -36,7 +36,7 @@ Each row is one run on eight cores of a shared machine. "Other changes" are thos
 |---|---|---|
 | 0.4.0 with `--max-moves 500` | About 1,000 | 77,393 |
 | The limit alone, with `--max-moves 500` | 4,665 for a second, then paused | 0 |
-| All changes but the batched moves | 5,900 to 11,500, with eight times the writes | 0 |
+| All changes but the batched moves | 5,900 to 11,500, with 0.85 writes each instead of 0.07 | 0 |
 | All changes | 15,000 to 21,000 | 0 |
 | All changes, with `--max-moves 500` | 9,500 to 13,700 | 0 |
 

@@ -104,7 +104,7 @@ public final class ReplicaLoop implements GroupOwner {
         this.durability = new DurabilityQueue(loop);
         this.requestScheduler = new RequestScheduler(loop);
         this.requestLimit = new RequestLimit(context.options().maxOpenRequests(), requestScheduler);
-        this.deliveryWindow = new DeliveryWindow(loop, context.transport().getReplicaLoops());
+        this.deliveryWindow = new DeliveryWindow(loop, context.transport().getReplicaLoops(), requestScheduler);
 
         CheckpointResources checkpoints = new CheckpointResources(
                 loop,

@@ -44,9 +44,11 @@ final class HandoffWarmUp implements ShardListener {
         PreparationList.Builder preparation =
                 PreparationList.newBuilder().setShardSet(SHARD_SET).addShards(0).addIds(1);
         // Below feature level 5, a resignation has another command.
-        dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant.clone().setReleaseRequested(true)));
+        dispatchUpdate(
+                session, GrantsUpdate.newBuilder().addGrants(grant.clone().setReleaseRequested(true)));
         grant.setToken(token.token() + 1);
-        dispatchUpdate(session, GrantsUpdate.newBuilder().setAcceptsResignShards(true).addPreparations(preparation));
+        dispatchUpdate(
+                session, GrantsUpdate.newBuilder().setAcceptsResignShards(true).addPreparations(preparation));
         dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant).addPreparations(preparation.setIds(0, 0)));
         membership.getOwnership(0).ifPresent(Leadership::getDeadlineNanos);
         dispatchUpdate(session, GrantsUpdate.newBuilder().addGrants(grant.setReleaseRequested(true)));
