@@ -245,6 +245,27 @@ class PrimaryPlacementTest {
         return rates.getMax() / rates.getAverage();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void zoneThatReturnsGetsBusyGroupsBeforeIdleOnes(boolean areOthersSaturated) {
+        TestCluster cluster = TestCluster.create(4, 12, 2400);
+        List<Group> ranking = new ArrayList<>(cluster.protocol.groups.values());
+        Collections.shuffle(ranking, cluster.random);
+        for (int index = 0; index < 240; index++) {
+            ranking.get(index).requestRate = 10_000 / Math.pow(index + 1, 0.7);
+        }
+        cluster.runFor(ofSeconds(40));
+        cluster.cutLinks = (from, to) -> from.zone.equals("zone-0") != to.zone.equals("zone-0");
+        cluster.runFor(ofSeconds(7));
+        cluster.getRunningNodes().forEach(node -> node.saturated = areOthersSaturated && !node.zone.equals("zone-0"));
+        assertThat(measureBusiestToMeanRatio(cluster)).isGreaterThan(1.5);
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(measureBusiestToMeanRatio(cluster)).isLessThan(1.3);
+    }
+
     @Test
     void restartedNodeGetsNoPrimaryWhileItsCompilersSaturateIt() {
         TestCluster cluster = TestCluster.create(1, 3, 15);
@@ -258,10 +279,10 @@ class PrimaryPlacementTest {
     }
 
     @Test
-    void nothingMovesWhileMostNodesAreSaturated() {
+    void nothingMovesWhileMostNodesAreSaturatedAndNoneIsUnderloaded() {
         TestCluster cluster = TestCluster.create(2, 6, 300);
         cluster.getRunningNodes().stream().limit(4).forEach(node -> node.saturated = true);
-        startZipfLoad(cluster, 0);
+        cluster.protocol.groups.values().forEach(group -> group.requestRate = group.primary.equals("n5") ? 750 : 500);
         cluster.runFor(ofSeconds(60));
         assertThat(cluster.protocol.transfers).isEmpty();
 

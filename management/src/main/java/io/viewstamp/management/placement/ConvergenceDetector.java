@@ -19,7 +19,8 @@ final class ConvergenceDetector {
     /** When the load of the whole cluster changes, the primaries publish their new rates over this time. */
     private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private record NodeState(int primaryCount, long requestRate, boolean impaired, boolean needsRelief) {}
+    private record NodeState(
+            int primaryCount, long requestRate, boolean impaired, boolean needsRelief, boolean warmingUp) {}
 
     private final ManagerHost host;
     private final ClusterView cluster;
@@ -73,6 +74,7 @@ final class ConvergenceDetector {
         return reference == null
                 || state.primaryCount() != reference.primaryCount()
                 || state.impaired() != reference.impaired()
+                || state.warmingUp() != reference.warmingUp()
                 || state.needsRelief() != reference.needsRelief()
                 || Math.abs(state.requestRate() - reference.requestRate())
                         > MAX_RATE_NOISE * Math.max((double) reference.requestRate(), meanRate);
@@ -83,6 +85,7 @@ final class ConvergenceDetector {
                 cluster.getLoad(node).getPrimaryCount(),
                 cluster.getLoad(node).getRequestRate(),
                 cluster.health().isImpaired(node),
-                cluster.health().needsRelief(node));
+                cluster.health().needsRelief(node),
+                cluster.conditions().isWarmingUp(node));
     }
 }

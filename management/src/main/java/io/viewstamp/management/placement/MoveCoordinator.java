@@ -277,7 +277,6 @@ public final class MoveCoordinator {
     /** While a failed node may still return, any balance is temporary, and moves towards it would be reversed. */
     private boolean isBalancingAllowed() {
         return !cluster.intents().isBalancerPaused()
-                && !cluster.health().isOverloaded()
                 && cluster.membership().getNanosSinceArrival() >= BALANCE_DELAY_NANOS
                 && host.getNanoTime() - lastGroupSetChangeNanos >= BALANCE_DELAY_NANOS
                 && cluster.membership().getFailedNodes().stream()
@@ -295,22 +294,33 @@ public final class MoveCoordinator {
         // No gossip announces that a member has caught up or is no longer impaired or saturated.
         boolean allEligible = groups.size() == idleGroups.size()
                 && groups.stream().flatMap(group -> group.getBackups().stream()).allMatch(cluster::canTakePrimary);
-        if (countMoves(Action.RECONFIGURE, true) == 0) {
+        boolean isOverloaded = cluster.health().isOverloaded();
+        if (!isOverloaded && countMoves(Action.RECONFIGURE, true) == 0) {
             Step relief = reliefPlanner.planStep(groups);
             startMove(relief != null ? relief : balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         }
-        groups.stream()
-                .map(transferPlanner::planBulkTransfer)
-                .filter(Objects::nonNull)
-                .limit(Math.max(
-                        0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countMoves(Action.TRANSFER_PRIMARY, true)))
-                .toList()
-                .forEach(this::startMove);
-        if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {
-            startMove(transferPlanner.planTransfer(groups));
+        if (!isTransferringBusyGroup()) {
+            startMove(transferPlanner.planTransfer(
+                    groups, isOverloaded || countMoves(Action.TRANSFER_PRIMARY, true) > 0));
+            groups.removeIf(group -> moves.containsKey(group.getGroupId()));
+        }
+        if (!isOverloaded) {
+            groups.stream()
+                    .map(transferPlanner::planBulkTransfer)
+                    .filter(Objects::nonNull)
+                    .limit(Math.max(
+                            0, PermitIssuer.MAX_BULK_TRANSFER_COUNT / 2 - countMoves(Action.TRANSFER_PRIMARY, true)))
+                    .toList()
+                    .forEach(this::startMove);
         }
         return allEligible && !transferPlanner.isAwaitingRates();
+    }
+
+    private boolean isTransferringBusyGroup() {
+        return moves.values().stream()
+                .anyMatch(move -> move.step.action() == Action.TRANSFER_PRIMARY
+                        && cluster.directory().getRequestRate(move.step.group().groupId()) > 0);
     }
 
     private void startMove(@Nullable Step step) {

@@ -117,10 +117,21 @@ public final class PermitIssuer {
 
     private boolean tryAdmitPrimary(PermitRequest request) {
         return request.getKind() != PermitKind.ACCEPT_PRIMARY
+                || getRequestRate(request) == 0
                 || transferPacer.tryAdmitTransfer(
-                        cluster.directory().getRequestRate(request.getGroup().getGroupId()),
-                        cluster.getLoad(cluster.getOwnName()).getRequestRate(),
-                        host.getNanoTime());
+                        getRequestRate(request), estimateSustainableRate(), host.getNanoTime());
+    }
+
+    /** A node that has compiled its code can take the mean rate as soon as its clients have followed. */
+    private long estimateSustainableRate() {
+        long ownRate = cluster.getLoad(cluster.getOwnName()).getRequestRate();
+        if (cluster.conditions().isWarmingUp(cluster.getOwnName())) {
+            return ownRate;
+        }
+        double meanRate = Distribution.measureNodes(
+                        cluster, node -> (double) cluster.getLoad(node).getRequestRate())
+                .mean();
+        return Math.max(ownRate, (long) meanRate);
     }
 
     /** Planners choose by gossip, so several may count on the same free bytes. */
@@ -142,6 +153,11 @@ public final class PermitIssuer {
                 .toList();
         if (forPrimary && !request.getRequired() && isBulkTransfer(request)) {
             return competing.size() < MAX_BULK_TRANSFER_COUNT;
+        }
+        if (forPrimary && getRequestRate(request) > 0) {
+            competing = competing.stream()
+                    .filter(other -> getRequestRate(other) > 0)
+                    .toList();
         }
         long smallCount = competing.stream()
                 .filter(other -> !forPrimary && other.getReplicaBytes() <= MAX_SMALL_REPLICA_BYTES)
@@ -165,8 +181,12 @@ public final class PermitIssuer {
     }
 
     private boolean isBulkTransfer(PermitRequest request) {
-        return cluster.directory().getRequestRate(request.getGroup().getGroupId()) == 0
+        return getRequestRate(request) == 0
                 && cluster.getLoad(cluster.getOwnName()).getPrimaryCount() + MIN_BULK_COUNT_GAP <= request.getLimit();
+    }
+
+    private long getRequestRate(PermitRequest request) {
+        return cluster.directory().getRequestRate(request.getGroup().getGroupId());
     }
 
     /** A permit ends at the moment at which its effect appears in this node's load, or when it is not renewed. */

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Paces the primaries that balancing moves to this node, so that its request rate grows gradually and a slowdown shows
- * before the next transfer. Both delays depend on the group's rate relative to the node's; an idle group causes none.
+ * before the next transfer. Both delays depend on the group's rate relative to the node's. Idle groups bypass it.
  */
 final class TransferPacer {
     /** In requests per second; a node that has just started serves this rate without delay. */

@@ -10,12 +10,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the transfers that balance primaries: first their counts, then their request rates. While a count is outside the
- * tolerance, a transfer for the rates never raises the sum of squared counts, and afterwards it keeps all counts inside.
- * So neither goal undoes the other. Only a node that stays saturated, which accepts no exchange, disregards the counts. See journal/decisions/primary-placement.md.
+ * Plans the transfers that balance primaries. An underloaded node gets busy groups first, whatever the counts. Then the counts
+ * are balanced, and then the remaining differences of the request rates. While a count is outside the tolerance, such a transfer
+ * never raises the sum of squared counts, and afterwards it keeps all counts inside. So neither goal undoes the other.
+ * See journal/decisions/primary-placement.md.
  */
 final class TransferPlanner {
     /** In requests per second. Below it, a node gains nothing from a transfer. */
@@ -28,10 +30,16 @@ final class TransferPlanner {
     private static final double MAX_DESTINATION_SHARE = 0.85;
 
     /** A group with a smaller share of its node's rate is not worth a view change. */
-    private static final double MIN_GROUP_SHARE = 0.01;
+    private static final double MIN_GROUP_SHARE = 0.005;
 
     /** A group with a larger share stays, because moving the node's other groups disturbs fewer clients. */
     private static final double MAX_GROUP_SHARE = 0.5;
+
+    /** For a source that stays saturated, every node below the mean is underloaded. */
+    private static final double UNDERLOADED_RATE_TO_MEAN = 0.7;
+
+    /** A node that is warming up gains at most half of its rate in a transfer, or else starts with this share of the source's. */
+    private static final double FIRST_GROUP_SHARE = 0.02;
 
     /** {@code groupRate} is what the transfer takes from this node and adds to the destination. */
     private record Transfer(GroupDescriptor group, long groupRate, String destination) {}
@@ -52,9 +60,13 @@ final class TransferPlanner {
         return convergence.isSettling();
     }
 
-    /** Returns the next transfer among {@code groups}, all of whose members are healthy. */
+    /**
+     * Returns the next transfer among {@code groups}, all of whose members are healthy.
+     *
+     * @param onlyToUnderloadedNode excludes the transfers that can wait
+     */
     @Nullable
-    Step planTransfer(List<LedGroup> groups) {
+    Step planTransfer(List<LedGroup> groups, boolean onlyToUnderloadedNode) {
         List<Transfer> transfers = groups.stream()
                 .flatMap(group -> group.getBackups().stream()
                         .filter(node -> backoffs.isAvailable(node)
@@ -65,11 +77,16 @@ final class TransferPlanner {
                 .toList();
         Distribution counts = Distribution.measureNodes(cluster, this::getPrimaryCount);
         double meanRate = Distribution.measureNodes(cluster, this::getNodeRate).mean();
-        Optional<Step> step = planForCounts(transfers, counts, meanRate);
-        if (step.isEmpty() && convergence.checkSearchNeeded(meanRate)) {
-            maxGroupRate = Distribution.measureNodes(
-                            cluster, node -> (double) cluster.getLoad(node).getMaxPrimaryRate())
-                    .max();
+        maxGroupRate = Distribution.measureNodes(
+                        cluster, node -> (double) cluster.getLoad(node).getMaxPrimaryRate())
+                .max();
+        boolean isSearchNeeded = convergence.checkSearchNeeded(meanRate);
+        Optional<Step> step = isSearchNeeded ? planForUnderloadedNodes(transfers, meanRate) : Optional.empty();
+        if (step.isPresent() || onlyToUnderloadedNode) {
+            return step.orElse(null);
+        }
+        step = planForCounts(transfers, counts, meanRate);
+        if (step.isEmpty() && isSearchNeeded) {
             step = planForRates(transfers, counts, meanRate);
             convergence.recordSearch(step.isPresent());
         }
@@ -93,19 +110,54 @@ final class TransferPlanner {
                 : null;
     }
 
-    /** Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. A transfer that would make that backup busy comes last. */
+    private Optional<Step> planForUnderloadedNodes(List<Transfer> transfers, double meanRate) {
+        double maxRate =
+                cluster.health().needsRelief(cluster.getOwnName()) ? meanRate : UNDERLOADED_RATE_TO_MEAN * meanRate;
+        List<Transfer> allowed = transfers.stream()
+                .filter(transfer -> cluster.conditions().hasReport(transfer.destination())
+                        && getNodeRate(transfer.destination()) < maxRate
+                        && suitsWarmUp(transfer))
+                .toList();
+        return findLargestGain(allowed, meanRate).map(transfer -> createStep(transfer, Integer.MAX_VALUE));
+    }
+
+    private boolean suitsWarmUp(Transfer transfer) {
+        double limit = Math.max(
+                getNodeRate(transfer.destination()) / 2.0,
+                FIRST_GROUP_SHARE * (double) getNodeRate(cluster.getOwnName()));
+        return !cluster.conditions().isWarmingUp(transfer.destination())
+                || cluster.health().needsRelief(cluster.getOwnName())
+                || transfer.groupRate() <= limit;
+    }
+
+    private Optional<Transfer> findLargestGain(List<Transfer> transfers, double meanRate) {
+        String ownName = cluster.getOwnName();
+        return transfers.stream()
+                .filter(transfer -> improvesRates(transfer.groupRate(), ownName, transfer.destination(), meanRate))
+                // Half of the decrease in the sum of squared rates.
+                .max(Comparator.comparingLong(transfer -> transfer.groupRate()
+                        * (getNodeRate(ownName) - getNodeRate(transfer.destination()) - transfer.groupRate())));
+    }
+
+    /**
+     * Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. A transfer that leaves that
+     * backup busy comes last, and is omitted if it leaves this node underloaded, which would get the group back.
+     */
     private Optional<Step> planForCounts(List<Transfer> transfers, Distribution counts, double meanRate) {
         if (counts.areAllNearMean()) {
             return Optional.empty();
         }
         int countLimit = getPrimaryCount(cluster.getOwnName()) - 2;
+        long ownRate = getNodeRate(cluster.getOwnName());
+        ToLongFunction<Transfer> excessRates = transfer -> getNodeRate(transfer.destination()) + transfer.groupRate()
+                        >= getBusyRate(transfer.destination(), meanRate)
+                ? transfer.groupRate()
+                : 0;
         return transfers.stream()
                 .filter(transfer -> getPrimaryCount(transfer.destination()) <= countLimit)
-                .min(Comparator.comparingLong(
-                                (Transfer transfer) -> getNodeRate(transfer.destination()) + transfer.groupRate()
-                                                > MIN_SOURCE_RATE_TO_BOUND * meanRate
-                                        ? transfer.groupRate()
-                                        : 0)
+                .filter(transfer -> excessRates.applyAsLong(transfer) == 0
+                        || ownRate - transfer.groupRate() >= UNDERLOADED_RATE_TO_MEAN * meanRate)
+                .min(Comparator.comparingLong(excessRates)
                         .thenComparingInt(transfer -> getPrimaryCount(transfer.destination()))
                         .thenComparingLong(Transfer::groupRate))
                 .map(transfer -> createStep(transfer, countLimit));
@@ -113,17 +165,11 @@ final class TransferPlanner {
 
     private Optional<Step> planForRates(List<Transfer> transfers, Distribution counts, double meanRate) {
         String ownName = cluster.getOwnName();
-        long ownRate = getNodeRate(ownName);
         List<Transfer> allowed = transfers.stream()
                 .filter(transfer -> cluster.conditions().hasReport(transfer.destination())
-                        && (cluster.health().needsRelief(ownName)
-                                || keepsCountsBalanced(ownName, transfer.destination(), counts)))
+                        && keepsCountsBalanced(ownName, transfer.destination(), counts))
                 .toList();
-        return allowed.stream()
-                .filter(transfer -> improvesRates(transfer.groupRate(), ownName, transfer.destination(), meanRate))
-                // Half of the decrease in the sum of squared rates.
-                .max(Comparator.comparingLong(transfer ->
-                        transfer.groupRate() * (ownRate - getNodeRate(transfer.destination()) - transfer.groupRate())))
+        return findLargestGain(allowed, meanRate)
                 .or(() -> allowed.stream()
                         .filter(transfer -> startsExchange(transfer, counts, meanRate))
                         .min(Comparator.comparingLong(Transfer::groupRate)))
@@ -166,8 +212,12 @@ final class TransferPlanner {
     }
 
     private boolean isBusy(String node, double meanRate) {
+        return getNodeRate(node) >= getBusyRate(node, meanRate);
+    }
+
+    private double getBusyRate(String node, double meanRate) {
         double lowerBound = cluster.health().needsRelief(node) ? meanRate : Math.max(meanRate, maxGroupRate);
-        return getNodeRate(node) >= Math.max(MIN_SOURCE_RATE, lowerBound * MIN_SOURCE_RATE_TO_BOUND);
+        return Math.max(MIN_SOURCE_RATE, lowerBound * MIN_SOURCE_RATE_TO_BOUND);
     }
 
     /** The former primary stays a backup, and keeps a backup's clients. */
