@@ -95,6 +95,28 @@ class HealthModelTest {
     }
 
     @Test
+    void nodeWithVerySlowLinksIsReplacedAlthoughItIsHalfOfEachObserversPeers() {
+        cluster = TestCluster.create(1, 5, 1);
+        cluster.runFor(ofSeconds(15));
+        TestNode node = cluster.nodes.get(cluster.protocol.groups.get(1L).primary);
+        cluster.linkDelays = (from, _) -> from == node ? ofMillis(300).toNanos() : 0;
+        cluster.runUntil(ofSeconds(25), () -> countGroupsWith(node.name) == 0);
+    }
+
+    @Test
+    void sickNodeKeepsItsReplicasWhileMostNodesAreSaturated() {
+        startCluster(7);
+        cluster.getRunningNodes().forEach(node -> node.saturated = node.index != 1);
+        cluster.getNode(1).syncStallNanos = DELAY_NANOS;
+        cluster.runFor(ofSeconds(30));
+        assertThat(isSickOnAllNodes("n1")).isTrue();
+        assertThat(cluster.protocol.reconfigurationCount).isZero();
+
+        cluster.getRunningNodes().forEach(node -> node.saturated = false);
+        cluster.runUntil(ofSeconds(30), () -> countGroupsWith("n1") == 0);
+    }
+
+    @Test
     void probationFollowsTheVerdictAndDoublesAfterARelapse() {
         startCluster(3);
         TestNode node = cluster.getNode(1);

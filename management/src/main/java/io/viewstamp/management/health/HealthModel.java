@@ -150,9 +150,9 @@ public final class HealthModel {
         return isUnaffected(recent, node, peers);
     }
 
-    /** Returns true if {@code node} has been sick for the replacement timeout. It still runs, so its replicas are not copied in an overload. */
+    /** Returns true if {@code node} has been sick for the replacement timeout. It still runs, so its replicas are not copied while most nodes are saturated. */
     public boolean needsReplacement(String node) {
-        return !overloaded && lasting.nodes().containsKey(node);
+        return !isMajoritySaturated() && lasting.nodes().containsKey(node);
     }
 
     public boolean hasLastingLinkFault(String node) {
@@ -162,6 +162,10 @@ public final class HealthModel {
     /** Counts the links from {@code node} to {@code peers} that have been faulty for the replacement timeout. */
     public long countLastingLinkFaults(String node, List<String> peers) {
         return peers.stream().filter(peer -> lasting.hasLink(node, peer)).count();
+    }
+
+    private boolean isMajoritySaturated() {
+        return 2 * saturatedNodes.size() > observer.getPeerCount() + 1;
     }
 
     private static boolean isUnaffected(Verdicts verdicts, String node, List<String> peers) {
@@ -198,9 +202,7 @@ public final class HealthModel {
         saturations.addReport(ownName, detector.getOwnLoad().getSaturated(), host.getNanoTime());
         saturatedNodes = saturations.listRecentNodes(host.getNanoTime());
         lastingSaturatedNodes = saturations.listLastingNodes();
-        overloaded = isMajorityFaulty
-                || observer.isMedianPeerOverloaded()
-                || 2 * saturatedNodes.size() > observer.getPeerCount() + 1;
+        overloaded = isMajorityFaulty || observer.isMedianPeerOverloaded() || isMajoritySaturated();
         Set<String> impairedNodes = new TreeSet<>(conditions.listLoadingNodes());
         impairedNodes.addAll(recent.nodes().keySet());
         ClusterHealth next = new ClusterHealth(present.nodes(), present.links(), impairedNodes);
