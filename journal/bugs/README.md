@@ -87,6 +87,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A write was applied although it was reported as not applied](denied-write-consumes-number.md)
 - [A discarded result hung campaigns, and then all writes of their client](discarded-result-hangs-client.md)
 - [A closed watch delivered events, and open watches counted as pending calls](events-after-watch-close.md)
+- [The Java client multiplied an overload](client-multiplies-an-overload.md)
 - [An evicted client's next write had an unknown outcome without a fault](evicted-client-unknown-outcome.md)
 - [A client's first write waited for its whole backlog of reads](first-write-waits-for-reads.md)
 - [Go grants waited for paced preparations](go-grants-wait-for-paced-preparations.md)

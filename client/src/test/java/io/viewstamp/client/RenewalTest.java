@@ -56,7 +56,7 @@ class RenewalTest extends ScriptedTest {
         a.take(RENEW_SESSIONS).respond(createRenewal(TTL_MILLIS));
         cluster.renewsSessions = true;
         nodes.forEach(node -> node.roundTripMillis = roundTripMillis);
-        loop.advanceMillis(3 * INTERVAL_MILLIS);
+        loop.advanceMillis(5 * INTERVAL_MILLIS);
         long attemptCount = client.getCount(ClientCounter.ATTEMPTS);
         int connectionCount = countConnections();
 
@@ -122,6 +122,22 @@ class RenewalTest extends ScriptedTest {
         loop.advanceMillis(VALIDITY_MILLIS - INTERVAL_MILLIS - 1);
 
         assertThat(getRemainingMillis(session)).isGreaterThan(INTERVAL_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void viewChangeCausesNoHandshake(boolean isKilled) {
+        openSessionWithStandby();
+        int connectCount = c.connectCount;
+        a.silent = true;
+        if (isKilled) {
+            a.kill();
+        }
+
+        loop.advanceMillis(isKilled ? 999 : 1200);
+
+        assertThat(b.takeAll(RENEW_SESSIONS)).hasSize(2);
+        assertThat(c.connectCount).isEqualTo(connectCount);
     }
 
     @Test

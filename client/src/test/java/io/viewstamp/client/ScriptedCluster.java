@@ -214,6 +214,9 @@ final class ScriptedCluster implements Transport {
         /** If true, the host accepts each connection at once, however long the handshake takes. */
         boolean reportsAcceptance;
 
+        /** If true, the host is known to acknowledge all bytes. */
+        boolean acknowledgesBytes;
+
         /** Overrides the cluster's route. */
         Route ownRoute;
 
@@ -344,6 +347,11 @@ final class ScriptedCluster implements Transport {
                         .setFeatureLevel(node.featureLevel)
                         .build());
             }
+        }
+
+        @Override
+        public boolean isAcknowledged() {
+            return node.acknowledgesBytes;
         }
 
         @Override

@@ -194,6 +194,35 @@ class SpreadTest extends ScriptedTest {
     }
 
     @Test
+    void clientsOfTwoOverloadedMembersConnectToTheThird() {
+        int connectedCount = a.links.size();
+        b.roundTripMillis = 450;
+        readWithSlowMember(60, 450);
+        b.roundTripMillis = 0;
+
+        assertThat(Collections.frequency(readForSeconds(1), a)).isGreaterThan(connectedCount);
+    }
+
+    @Test
+    void namespacesOfOneClientPreferTheSameNode() {
+        for (int seed = 0; seed < 10; seed++) {
+            ViewstampClient other =
+                    cluster.createBuilder().random(new SplittableRandom(seed)).build();
+            namespaces.clear();
+            for (int groupId = 1; groupId <= 3; groupId++) {
+                cluster.route = createRoute(groupId, 0).toBuilder()
+                        .setNamespace("other" + groupId)
+                        .setSpreadClients(true)
+                        .build();
+                namespaces.add(other.getNamespace("other" + groupId));
+                readForSeconds(1);
+            }
+
+            assertThat(readForSeconds(20).stream().distinct()).hasSize(1);
+        }
+    }
+
+    @Test
     void clientsStayWithAMemberThatIsSlightlySlower() {
         readWithSlowMember(30, 150);
 

@@ -54,6 +54,9 @@ public final class Call implements Runnable {
     /** True if the call counts toward the client's limit of pending calls. */
     boolean admitted;
 
+    long startNanos;
+
+    /** When it has last joined its queue. */
     long queuedNanos;
 
     /** The weight of the latest attempt. */

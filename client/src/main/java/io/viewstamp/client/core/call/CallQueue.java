@@ -1,8 +1,8 @@
 package io.viewstamp.client.core.call;
 
 import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
-import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 
+import io.viewstamp.client.core.flow.BacklogMeter;
 import io.viewstamp.client.core.flow.CongestionWindow;
 import io.viewstamp.client.core.flow.OverloadBackoff;
 import io.viewstamp.client.core.runtime.ClientRuntime;
@@ -23,11 +23,15 @@ final class CallQueue {
     /** The growth of the window per result after a refusal. The next refusal wastes a window of writes, and follows eight windows of results. */
     private static final double INCREMENT_AFTER_REFUSAL = 1.0 / 16;
 
+    /** More than one, so that a backlog shrinks as fast as it has grown. */
+    private static final int MAX_REPLACED_COUNT = 2;
+
     /** A read also waits for its read round, which a saturated link between nodes delays. That delay has a longer target. */
     private static final int READ_DELAY_DIVISOR = 5;
 
     private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
     private final OverloadBackoff backoff = new OverloadBackoff();
+    private final BacklogMeter backlog = new BacklogMeter();
     private @Nullable Call head;
     private @Nullable Call tail;
 
@@ -37,9 +41,6 @@ final class CallQueue {
     private int callCount;
     private int inFlightCount;
     private int inFlightWeight;
-
-    /** The mean time between responses; 0 unless the queue has shed a call since it last had no unsent one. */
-    private long serviceIntervalNanos;
 
     private long lastResponseNanos;
 
@@ -81,7 +82,7 @@ final class CallQueue {
         tail = call;
         if (nextUnsent == null) {
             nextUnsent = call;
-            serviceIntervalNanos = 0;
+            backlog.reset(nowNanos);
         }
     }
 
@@ -143,16 +144,19 @@ final class CallQueue {
     }
 
     /** Makes every call unsent again. */
-    void rewind() {
+    void rewind(long nowNanos) {
         if (inFlightCount != 0) {
             throw new IllegalStateException("cannot rewind with inFlightCount=" + inFlightCount);
         }
+        if (nextUnsent == null) {
+            backlog.reset(nowNanos);
+        }
         nextUnsent = head;
-        serviceIntervalNanos = 0;
     }
 
     void recordResult(Attempt attempt, Response response, long nowNanos) {
         backoff.recordResult();
+        backlog.recordResult(nowNanos);
         long delayNanos = Durations.fromUnsignedMillis(response.getQueueDelayMillis());
         if (!response.hasWrite()) {
             delayNanos = Math.max(
@@ -175,35 +179,63 @@ final class CallQueue {
      * would be in time. The calls of a short queue are kept, because they succeed if the node's stall has ended.
      */
     List<Call> listLateCalls(long roundTripNanos, long nowNanos) {
-        int maxKeptCount = 2 * (inFlightCount + 1);
-        if (nextUnsent == null || callCount - inFlightCount <= maxKeptCount) {
+        lastResponseNanos = nowNanos;
+        if (!hasLongBacklog()) {
             return List.of();
         }
         List<Call> calls = new ArrayList<>(0);
-        // Dropping a numbered write other than the first would leave a gap in the request numbers.
-        if (nextUnsent.requestNumber == 0 || nextUnsent == head) {
+        if (canDropNextUnsent()) {
             for (Call call = nextUnsent;
                     call != null && call.deadlineNanos < nowNanos + 2 * roundTripNanos;
                     call = call.next) {
                 calls.add(call);
             }
         }
-        if (serviceIntervalNanos != 0 || !calls.isEmpty()) {
-            serviceIntervalNanos = 1 + roundTripNanos / (inFlightCount + 1);
-            lastResponseNanos = nowNanos;
+        if (!calls.isEmpty()) {
+            backlog.startShedding(1 + roundTripNanos / (inFlightCount + 1));
         }
         return calls;
     }
 
+    private boolean hasLongBacklog() {
+        return nextUnsent != null && callCount - inFlightCount > 2 * (inFlightCount + 1);
+    }
+
+    /** Dropping a numbered write other than the first would leave a gap in the request numbers. */
+    private boolean canDropNextUnsent() {
+        return nextUnsent != null && (nextUnsent.requestNumber == 0 || nextUnsent == head);
+    }
+
     /**
-     * Returns true if the queue already sheds calls, and a new one would spend over a quarter of its timeout in it. Failing
-     * it at once costs no goodput, and the application does not hold a whole timeout's calls in memory.
+     * Returns false if the backlog is too long for {@code added}. Failing a call at once then costs no goodput, and the application
+     * does not hold a whole timeout's calls in memory. An outage sheds nothing.
      */
-    boolean exceedsQueueDelayLimit(Call call, long nowNanos) {
-        return serviceIntervalNanos != 0
-                && nextUnsent != null
-                && nowNanos - lastResponseNanos < SECOND_NANOS
-                && (callCount - inFlightCount) * serviceIntervalNanos > (call.deadlineNanos - nowNanos) / 4;
+    boolean hasRoom(Call added, long nowNanos) {
+        Call next = nextUnsent;
+        long timeoutNanos = added.deadlineNanos - nowNanos;
+        if (next == null
+                || !hasLongBacklog()
+                || nowNanos - Math.max(lastResponseNanos, backoff.getEndNanos()) >= timeoutNanos / 2) {
+            return true;
+        }
+        if (next.deadlineNanos <= backoff.getEndNanos()) {
+            backlog.startShedding(1 + (backoff.getEndNanos() - next.startNanos) / CongestionWindow.BATCH_SIZE);
+        }
+        return backlog.hasRoom(callCount - inFlightCount, timeoutNanos);
+    }
+
+    /** Returns the calls that a new one replaces in a full backlog. A node would refuse them sooner than a fresh one. */
+    List<Call> listStaleCalls(long nowNanos) {
+        List<Call> calls = new ArrayList<>(0);
+        for (Call call = canDropNextUnsent() ? nextUnsent : null;
+                call != null
+                        && calls.size() < MAX_REPLACED_COUNT
+                        && call.admitted
+                        && BacklogMeter.isStale(call.startNanos, call.deadlineNanos, nowNanos);
+                call = call.next) {
+            calls.add(call);
+        }
+        return calls;
     }
 
     void collectCalls(List<Call> calls) {

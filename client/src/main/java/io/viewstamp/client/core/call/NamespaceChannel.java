@@ -38,6 +38,11 @@ public final class NamespaceChannel {
 
     private static final long RATE_REFUSAL_RETENTION_NANOS = 10 * SECOND_NANOS;
 
+    /** So many calls of a late member are repeated at once. */
+    private static final int MAX_UNTRIED_CALL_COUNT = 4;
+
+    private static final long TRIAL_TIMEOUT_NANOS = SECOND_NANOS;
+
     private final ClientCore core;
     private final ClientRuntime runtime;
     private final String name;
@@ -59,6 +64,9 @@ public final class NamespaceChannel {
 
     /** The member that is known to have all established streams. */
     private @Nullable Member streamMember;
+
+    /** See {@link #moveLateCalls}; null while no member with calls is late. */
+    private @Nullable Attempt trialAttempt;
 
     private boolean addedToCore;
     private boolean usedSinceSweep;
@@ -144,14 +152,26 @@ public final class NamespaceChannel {
             addToCore();
             core.recordNamespaceUse(getGroupId(), nowNanos);
             renewals.startRenewal(call, nowNanos);
-        } else if (call.admitted && calls.getQueue(call).exceedsQueueDelayLimit(call, nowNanos)) {
-            calls.failCalls(List.of(call), getOverloadFailure());
+        } else {
+            enqueueOrShed(call, nowNanos);
+        }
+    }
+
+    private void enqueueOrShed(Call call, long nowNanos) {
+        call.startNanos = nowNanos;
+        CallQueue queue = calls.getQueue(call);
+        if (call.admitted && !queue.hasRoom(call, nowNanos)) {
+            List<Call> staleCalls = queue.listStaleCalls(nowNanos);
+            if (!staleCalls.isEmpty()) {
+                calls.enqueueCall(call, nowNanos);
+            }
+            calls.failCalls(staleCalls.isEmpty() ? List.of(call) : staleCalls, getOverloadFailure());
         } else {
             addToCore();
             core.recordNamespaceUse(getGroupId(), nowNanos);
             calls.enqueueCall(call, nowNanos);
-            sendCalls(nowNanos);
         }
+        sendCalls(nowNanos);
     }
 
     void cancelStream(Call call) {
@@ -289,19 +309,20 @@ public final class NamespaceChannel {
             enqueueRegistration(nowNanos);
         }
         boolean hedging = selector.hasLateCalls(nowNanos);
+        trialAttempt = hedging ? trialAttempt : null;
         Member member = hedging || calls.hasUnsentCalls() ? routes.acquireMember(nowNanos) : null;
         if (member == null) {
             return;
         }
         if (hedging && !member.isLate(nowNanos)) {
-            calls.retryCalls(other -> other.isLate(nowNanos), other -> false);
+            moveLateCalls(member, nowNanos);
         }
         SendScheduler scheduler = member.connection.getScheduler();
         for (Call call = calls.peekSendable(member, nowNanos);
                 call != null;
                 call = calls.peekSendable(member, nowNanos)) {
             // Refusing the whole backlog again and again would take the CPU time that a restarted node needs to load.
-            if (member.isBeingProbed(runtime, nowNanos)) {
+            if (selector.isBeingProbed(member, nowNanos)) {
                 return;
             }
             long latestNanos = call.queuedNanos + (call.deadlineNanos - call.queuedNanos) / BATCH_TIMEOUT_DIVISOR;
@@ -311,6 +332,30 @@ public final class NamespaceChannel {
                 return;
             }
             calls.getQueue(call).markSent(call, sendAttempt(call, member, nowNanos));
+        }
+    }
+
+    /**
+     * Repeats the calls of late members on {@code target}. Of a pipeline, one call goes first. If the late member answers before
+     * that one does, it was only slow, and the others would have added to the load that made it so.
+     */
+    private void moveLateCalls(Member target, long nowNanos) {
+        Predicate<Member> late = member -> member.isLate(nowNanos);
+        Call call = trialAttempt == null && calls.getInFlightCount() > MAX_UNTRIED_CALL_COUNT
+                ? calls.findLateCall(late)
+                : null;
+        if (call != null) {
+            trialAttempt = sendAttempt(call, target, nowNanos);
+            call.addOpenAttempt(trialAttempt);
+        }
+        Attempt trial = trialAttempt;
+        if (trial != null
+                && trial.member.connection.isOpen(trial)
+                && trial.viewCount == routes.getViewCount()
+                && nowNanos < trial.sentNanos + TRIAL_TIMEOUT_NANOS) {
+            runtime.wakeAt(trial.sentNanos + TRIAL_TIMEOUT_NANOS);
+        } else {
+            calls.retryCalls(late, member -> false);
         }
     }
 
@@ -413,6 +458,9 @@ public final class NamespaceChannel {
         }
         // Otherwise a queue whose responses all miss their deadlines would never recover.
         shedLateCalls(kind, attempt.member, nowNanos);
+        if (attempt == trialAttempt) {
+            sendCalls(nowNanos);
+        }
     }
 
     /** Called after each response of {@code member}. Streams are few, and are worth a late attempt. */

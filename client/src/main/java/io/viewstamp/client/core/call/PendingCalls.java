@@ -173,6 +173,23 @@ final class PendingCalls {
         }
     }
 
+    int getInFlightCount() {
+        return reads.getInFlightCount() + writes.getQueue().getInFlightCount();
+    }
+
+    /** Returns the first write that waits for a {@code late} member, or else the first such read, or null. */
+    @Nullable
+    Call findLateCall(Predicate<Member> late) {
+        for (CallQueue queue : List.of(writes.getQueue(), reads)) {
+            for (Call call = queue.getHead(); call != null; call = call.next) {
+                if (call.attempt != null && late.test(call.attempt.member)) {
+                    return call;
+                }
+            }
+        }
+        return null;
+    }
+
     /** Reopens the established urgent streams of {@code member}. */
     void retryUrgentStreams(Member member) {
         for (Call call : listCalls()) {

@@ -49,6 +49,9 @@ final class RenewalSender {
     private final Set<NodeConnection> stalledConnections = new HashSet<>(0);
 
     /** Of the attempt that has last acknowledged a renewal first. */
+    private long lastRoundTripNanos;
+
+    /** The shorter of the last two, since a slow group delays each renewal, and a lost packet one. */
     private long roundTripNanos;
 
     /** The start of the first renewal since the last acknowledgement. */
@@ -278,7 +281,9 @@ final class RenewalSender {
                         nowNanos);
             }
         }
-        selector.ensureSecondConnection(first.member, nowNanos);
+        if (member == null || !member.isUsable(nowNanos)) {
+            selector.dialForLateRenewal(nowNanos);
+        }
         return member;
     }
 
@@ -313,7 +318,8 @@ final class RenewalSender {
             return;
         }
         renewal.isAcknowledged = true;
-        roundTripNanos = nowNanos - attempt.sentNanos;
+        roundTripNanos = Math.min(lastRoundTripNanos, nowNanos - attempt.sentNanos);
+        lastRoundTripNanos = nowNanos - attempt.sentNanos;
         waitingSinceNanos = NEVER;
         if (removeRenewal(renewal)) {
             calls.removeCall(renewal.call);

@@ -127,7 +127,7 @@ final class WritePipeline {
         currentMember = member;
         if (draining) {
             draining = false;
-            queue.rewind();
+            queue.rewind(nowNanos);
         }
         Call call = queue.peekSendable(runtime, nowNanos);
         boolean outsideWindow = call != null

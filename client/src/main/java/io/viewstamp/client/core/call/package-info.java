@@ -1,5 +1,5 @@
 /**
- * Queues and retries calls: exactly-once writes, streams and deadlines. The entry points are {@code ClientCore} and {@code Call}.
+ * Queues and retries calls: exactly-once writes, streams, renewals and deadlines. The entry points are {@code ClientCore} and {@code Call}.
  * Runs on the client loop.
  */
 @NullMarked

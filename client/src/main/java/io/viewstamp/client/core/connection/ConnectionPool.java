@@ -87,6 +87,10 @@ public final class ConnectionPool {
         renewalConnections.values().forEach(NodeConnection::disconnect);
     }
 
+    void restartProbes(long nowNanos) {
+        connections.values().forEach(connection -> connection.restartProbe(nowNanos));
+    }
+
     Listener getListener() {
         return listener;
     }

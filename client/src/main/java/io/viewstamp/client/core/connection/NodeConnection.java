@@ -214,9 +214,14 @@ public final class NodeConnection {
         return unresponsive;
     }
 
-    /** True if the connection is ready and not unresponsive, or its host has accepted it and the handshake is not overdue. */
-    public boolean isResponsive(long nowNanos) {
-        return ready ? !unresponsive : accepted && isConnecting(nowNanos);
+    /** True if the host has accepted the connection, and the node has not completed the handshake. */
+    public boolean isAwaitingHandshake() {
+        return accepted && !ready;
+    }
+
+    /** Requires {@link #isAwaitingHandshake}. */
+    public long getHandshakeStartNanos() {
+        return probeStartNanos;
     }
 
     /** True if the node still serves, but has asked its clients to leave. */
@@ -374,6 +379,15 @@ public final class NodeConnection {
         }
     }
 
+    /** The end of another node's long silence suggests a common cause, so this node gets a new second before its streams move. */
+    void restartProbe(long nowNanos) {
+        if (ready && unresponsive) {
+            unresponsive = false;
+            probeStartNanos = Math.max(probeStartNanos, nowNanos);
+            runtime.wakeAt(nowNanos + UNRESPONSIVE_NANOS);
+        }
+    }
+
     public void onTimer(long nowNanos) {
         if (stopping) {
             leaveStoppingNode(nowNanos);
@@ -443,7 +457,7 @@ public final class NodeConnection {
 
     /** A proxy closes the connection to a dead node at once. An overloaded node closes it when later ones displace it. */
     private boolean isHandshakeSlow(long nowNanos) {
-        return accepted && !ready && nowNanos - probeStartNanos >= UNACCEPTED_NANOS;
+        return isAwaitingHandshake() && nowNanos - probeStartNanos >= UNACCEPTED_NANOS;
     }
 
     private long getFailureTimeoutNanos() {
@@ -607,6 +621,9 @@ public final class NodeConnection {
         }
         boolean recovered = timed && suspected;
         if (recovered) {
+            if (unresponsive) {
+                pool.restartProbes(nowNanos);
+            }
             suspected = false;
             unresponsive = false;
         }
@@ -647,6 +664,8 @@ public final class NodeConnection {
 
     private void completeHandshake(HelloReply reply, long nowNanos) {
         if (reply.hasFailure()) {
+            reconnectNanos =
+                    nowNanos + Durations.fromUnsignedMillis(reply.getFailure().getRetryDelayMillis());
             fail(reply.getFailure());
         } else if (reply.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
             fail(

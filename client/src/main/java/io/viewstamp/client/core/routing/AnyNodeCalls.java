@@ -50,15 +50,20 @@ public final class AnyNodeCalls {
 
     /**
      * Returns the few nodes to ask for a newer route. All clients do that during an outage, so with {@code preferConnected} it costs no
-     * handshake while a connection works, and waits for one that is being opened.
+     * handshake while a connection works, and waits for one that is being opened. It omits the nodes that owe the response to a ping.
      */
     List<String> listRefreshAddresses(boolean preferConnected) {
-        long nowNanos = runtime.getNowNanos();
         List<String> candidates = listCandidateAddresses(false);
+        candidates.removeIf(address -> {
+            NodeConnection connection = connections.findConnection(address);
+            return connection != null && connection.isReady() && connection.isSuspected();
+        });
         List<String> connected = candidates.stream()
                 .filter(address -> {
                     NodeConnection connection = connections.findConnection(address);
-                    return preferConnected && connection != null && connection.isResponsive(nowNanos);
+                    return preferConnected
+                            && connection != null
+                            && (connection.isReady() || connection.isAwaitingHandshake());
                 })
                 .toList();
         return (connected.isEmpty() ? candidates : connected)

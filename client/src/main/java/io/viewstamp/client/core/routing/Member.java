@@ -26,6 +26,9 @@ public final class Member {
     /** The calls whose latest attempt waits for this member. */
     private int callCount;
 
+    /** When {@link #callCount} last became positive. */
+    private long firstCallNanos;
+
     private long waitingSinceNanos;
     private long lateUntilNanos;
     private long retryNanos;
@@ -51,6 +54,7 @@ public final class Member {
     public void addCall(long nowNanos) {
         if (callCount++ == 0) {
             waitingSinceNanos = nowNanos;
+            firstCallNanos = nowNanos;
         }
     }
 
@@ -104,17 +108,14 @@ public final class Member {
         return refusalCount >= OUTAGE_REFUSAL_COUNT && isRefusing(nowNanos);
     }
 
-    /**
-     * Returns true if the member has just refused repeatedly, and a call is finding out if it still does. Then requests a
-     * wake-up for the end of that condition.
-     */
-    public boolean isBeingProbed(ClientRuntime runtime, long nowNanos) {
-        long endNanos = retryNanos + MAX_PROBE_NANOS;
-        boolean isProbed = refusalCount >= OUTAGE_REFUSAL_COUNT && hasCalls() && nowNanos < endNanos;
-        if (isProbed) {
-            runtime.wakeAt(endNanos);
+    /** Returns the time until which the member gets no further call, while one is finding out if it serves. */
+    long getProbeEndNanos(boolean isInLongOutage) {
+        if (!hasCalls()) {
+            return 0;
+        } else if (refusalCount >= OUTAGE_REFUSAL_COUNT) {
+            return retryNanos + MAX_PROBE_NANOS;
         }
-        return isProbed;
+        return isInLongOutage ? firstCallNanos + MAX_PROBE_NANOS : 0;
     }
 
     /** Returns the time before which the member gets no further attempt. */
@@ -134,6 +135,14 @@ public final class Member {
             retryNanos = nowNanos
                     + Durations.fromUnsignedMillis(failure.getRetryDelayMillis())
                     + RETRY_DELAY_NANOS.getJitteredDelay(refusalCount++, runtime.getRandom());
+        }
+    }
+
+    /** Postpones the next attempt if the member has refused the last. */
+    void extendRefusal(long timeNanos, long nowNanos) {
+        if (isRefusing(nowNanos)) {
+            retryNanos = Math.max(retryNanos, timeNanos);
+            refusingUntilNanos = Math.max(refusingUntilNanos, timeNanos);
         }
     }
 

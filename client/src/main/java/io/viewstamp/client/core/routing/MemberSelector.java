@@ -7,6 +7,7 @@ import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 import io.viewstamp.client.core.connection.ConnectionPool;
 import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.protocol.Failure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -42,8 +43,21 @@ public final class MemberSelector {
     /** A member is slow for this long after it has received the clients of a failed one. Their handshakes with a third would prolong that. */
     private static final long SETTLING_NANOS = SECOND_NANOS;
 
+    private static final long MAX_RECOVERY_NANOS = 4 * SECOND_NANOS;
+
+    /** A group with spread clients has thousands of them. */
+    private static final long MAX_SPREAD_RECOVERY_NANOS = 10 * SECOND_NANOS;
+
     /** Bounds the delay between two handshakes in an outage, which is half of the outage so far. */
     private static final long MAX_OUTAGE_DIAL_DELAY_NANOS = 4 * SECOND_NANOS;
+
+    /** In an outage, all refusing members together get one call per this part of the outage so far. A new view ends the delay. */
+    private static final int OUTAGE_RETRY_DIVISOR = 5;
+
+    private static final long MAX_OUTAGE_RETRY_DELAY_NANOS = 2 * SECOND_NANOS;
+
+    /** Exceeds a failover. */
+    private static final long LONG_OUTAGE_NANOS = SECOND_NANOS;
 
     /** So many late members without a result between them are no longer explained by slowness. */
     private static final int FAILED_LATE_COUNT = 2;
@@ -64,6 +78,10 @@ public final class MemberSelector {
     private @Nullable Member formerPrimary;
     private @Nullable Member selectedMember;
     private long settledNanos;
+
+    /** The end of the random delay after the latest failure, until which a slow member justifies no further connection. */
+    private long recoveryEndNanos = Long.MIN_VALUE;
+
     private long outageStartNanos = NEVER;
     private long outageDialNanos;
     private boolean spreading;
@@ -105,14 +123,29 @@ public final class MemberSelector {
         return spreading;
     }
 
-    /** Reopening a stream costs more than a call, so streams stay with a suspected member in use until its failure is confirmed. */
+    /**
+     * Reopening a stream costs more than a call, so streams stay with a suspected member in use until its failure is confirmed. They
+     * also stay while the other connected members are silent too.
+     */
     public boolean mustMoveStreams(Member member) {
+        long nowNanos = runtime.getNowNanos();
+        NodeConnection connection = member.connection;
         boolean inUse = member == getPrimary() || (isPreferred(member) && member != formerPrimary);
-        return member.connection.isUnresponsive()
-                || (member.isSick && hasConnectedMember(runtime.getNowNanos()))
-                || (member.connection.isSuspected()
-                        && !inUse
-                        && !member.connection.isDownloading(runtime.getNowNanos()));
+        boolean hasFailed = connection.isUnresponsive()
+                || (connection.isSuspected() && !inUse && !connection.isDownloading(nowNanos));
+        return (hasFailed && !isSilenceShared()) || (member.isSick && hasConnectedMember(nowNanos));
+    }
+
+    private boolean isSilenceShared() {
+        return countConnectedMembers() > 1 && areAllConnectedMembersSuspected();
+    }
+
+    private boolean areAllConnectedMembersSuspected() {
+        return members.stream().allMatch(member -> !member.connection.isReady() || member.connection.isSuspected());
+    }
+
+    long countConnectedMembers() {
+        return members.stream().filter(member -> member.connection.isReady()).count();
     }
 
     void startSpreading(long nowNanos) {
@@ -185,8 +218,9 @@ public final class MemberSelector {
         for (Member member : members) {
             if (member.connection == connection && member.pollDisconnected()) {
                 settledNanos = nowNanos + SETTLING_NANOS;
+                recoveryEndNanos = drawRecoveryEndNanos(nowNanos);
             } else if (member.connection == connection && connection.isReady() && outageStartNanos != NEVER) {
-                outageDialNanos = nowNanos + Math.min(MAX_OUTAGE_DIAL_DELAY_NANOS, (nowNanos - outageStartNanos) / 2);
+                outageDialNanos = getOutageDialNanos(nowNanos);
             }
         }
         if (!candidates.isEmpty() && candidates.get(0).connection == connection) {
@@ -197,18 +231,34 @@ public final class MemberSelector {
         }
     }
 
+    /** Returns when the next handshake may follow one at {@code handshakeNanos}. */
+    private long getOutageDialNanos(long handshakeNanos) {
+        return handshakeNanos + Math.min(MAX_OUTAGE_DIAL_DELAY_NANOS, getOutageNanos(handshakeNanos) / 2);
+    }
+
+    /** Returns when this client replaces a connection after a failure, which all clients of the failed node have noticed together. */
+    long drawRecoveryEndNanos(long nowNanos) {
+        long maxDelayNanos = spreading ? MAX_SPREAD_RECOVERY_NANOS : MAX_RECOVERY_NANOS;
+        return nowNanos + runtime.getRandom().nextLong(SETTLING_NANOS, maxDelayNanos);
+    }
+
     private void delayPreferredDial(long nowNanos) {
         preferredDialNanos = nowNanos
                 + runtime.getRandom().nextLong(MIN_DIAL_DELAY_NANOS, MAX_DIAL_DELAY_NANOS)
                         * (spreading ? SPREAD_DIAL_DELAY_FACTOR : 1);
     }
 
-    /** Makes a spread client prefer a member to which it is already connected, if {@code serving} has been slow for long. */
+    /** Makes a spread client prefer another member if {@code serving} has been slow for long: a connected one that is not slow, or else an untried one. */
     void leaveSlowMember(Member serving, long nowNanos) {
         if (spreading && isPreferred(serving) && slowMemberTimer.pollExpiry(serving.connection, nowNanos)) {
             candidates.stream()
-                    .filter(member -> member != serving && member.isUsable(nowNanos))
+                    .filter(member -> member != serving
+                            && member.isUsable(nowNanos)
+                            && !SlowMemberTimer.isSlow(member.connection))
                     .findFirst()
+                    .or(() -> candidates.stream()
+                            .filter(member -> !member.connection.isReady() && !member.isSick)
+                            .findFirst())
                     .ifPresent(successor -> candidates = candidates.stream()
                             .sorted(Comparator.comparing(member -> member != successor))
                             .toList());
@@ -227,6 +277,31 @@ public final class MemberSelector {
         outageDialNanos = 0;
         formerPrimary = member == formerPrimary ? null : formerPrimary;
         lateCount = 0;
+    }
+
+    private long getOutageNanos(long nowNanos) {
+        return outageStartNanos == NEVER ? 0 : nowNanos - outageStartNanos;
+    }
+
+    void recordRefusal(Member refusing, Failure failure, long nowNanos) {
+        refusing.recordRefusal(runtime, failure, nowNanos);
+        if (getOutageNanos(nowNanos) >= LONG_OUTAGE_NANOS) {
+            long delayNanos = Math.min(MAX_OUTAGE_RETRY_DELAY_NANOS, getOutageNanos(nowNanos) / OUTAGE_RETRY_DIVISOR);
+            long retryNanos = nowNanos + runtime.getRandom().nextLong(delayNanos / 2, delayNanos);
+            members.forEach(member -> member.extendRefusal(retryNanos, nowNanos));
+        }
+    }
+
+    /**
+     * Returns true if one call is finding out whether {@code member} serves, after an outage or its repeated refusals. Then requests a
+     * wake-up for the end of that condition.
+     */
+    public boolean isBeingProbed(Member member, long nowNanos) {
+        long endNanos = member.getProbeEndNanos(getOutageNanos(nowNanos) >= LONG_OUTAGE_NANOS);
+        if (nowNanos < endNanos) {
+            runtime.wakeAt(endNanos);
+        }
+        return nowNanos < endNanos;
     }
 
     /** Returns false if every member is sick, or has failed, refused or been late. */
@@ -316,6 +391,9 @@ public final class MemberSelector {
         long dialNanos = getDialNanos(nowNanos);
         if (nowNanos < dialNanos) {
             runtime.wakeAt(dialNanos);
+            if (dialNanos == NEVER) {
+                dialPreferredIfDue(nowNanos);
+            }
         } else if (unconnected != null) {
             unconnected.connection.keepOpenUntil(served ? nowNanos + RETENTION_NANOS : 0);
             unconnected.connection.ensureConnected(nowNanos);
@@ -331,14 +409,19 @@ public final class MemberSelector {
      * third. After a restart of all nodes each member refuses at first, and all clients are here together.
      */
     private long getDialNanos(long nowNanos) {
-        long connectedCount =
-                members.stream().filter(member -> member.connection.isReady()).count();
+        long connectedCount = countConnectedMembers();
         if (connectedCount == 0) {
-            return 0;
+            return members.stream()
+                    .filter(member -> member.connection.isAwaitingHandshake())
+                    .mapToLong(member -> getOutageDialNanos(member.connection.getHandshakeStartNanos()))
+                    .max()
+                    .orElse(0);
         } else if (!isMerelySlow(nowNanos)) {
             return outageDialNanos;
+        } else if (connectedCount > 1) {
+            return NEVER;
         }
-        return connectedCount == 1 ? Math.max(settledNanos, outageDialNanos) : NEVER;
+        return Math.max(outageDialNanos, areAllConnectedMembersSuspected() ? settledNanos : recoveryEndNanos);
     }
 
     /** Returns the member with a ready connection and the least penalty, or null if each is {@link #EXCLUDED}. */
@@ -356,15 +439,13 @@ public final class MemberSelector {
         return selected;
     }
 
-    /** Connects to a further member, unless one other than {@code busy} works and answers pings. */
-    public void ensureSecondConnection(Member busy, long nowNanos) {
-        List<Member> others =
-                candidates.stream().filter(member -> member != busy).toList();
-        if (nowNanos < outageDialNanos) {
-            runtime.wakeAt(outageDialNanos);
-        } else if (others.stream()
-                .noneMatch(member -> member.isWorking(nowNanos) && !member.connection.isSuspected())) {
-            dialOneMember(others, nowNanos);
+    /** Connects to a further member as for any call, except that a renewal cannot wait until a silence is confirmed. */
+    public void dialForLateRenewal(long nowNanos) {
+        long dialNanos = isSilenceShared() ? outageDialNanos : getDialNanos(nowNanos);
+        if (nowNanos < dialNanos) {
+            runtime.wakeAt(dialNanos);
+        } else {
+            dialOneMember(candidates, nowNanos);
         }
     }
 

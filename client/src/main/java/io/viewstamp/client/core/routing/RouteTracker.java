@@ -23,6 +23,10 @@ public final class RouteTracker {
     private static final ExponentialBackoff RESOLVE_DELAY_NANOS =
             new ExponentialBackoff(500 * MILLISECOND_NANOS, 4 * SECOND_NANOS);
 
+    /** A connected member sends the route with each refusal, so its namespace looks up less often in a long outage. */
+    private static final ExponentialBackoff CONNECTED_RESOLVE_DELAY_NANOS =
+            new ExponentialBackoff(500 * MILLISECOND_NANOS, 8 * SECOND_NANOS);
+
     /** Of so many look-ups in an outage, one ignores the connected nodes, which may all be cut off from the namespace's present group. */
     private static final int RESOLVE_CYCLE_LENGTH = 4;
 
@@ -81,6 +85,7 @@ public final class RouteTracker {
         this.listener = listener;
         this.standby = new StandbyConnection(
                 runtime,
+                selector,
                 (response, nowNanos) -> offerRoute(
                         response.hasFailure() ? response.getFailure().getRoute() : response.getRoute(), null));
     }
@@ -132,7 +137,9 @@ public final class RouteTracker {
                 nextResolveNanos = NEVER;
             }
             if (nextResolveNanos == NEVER) {
-                nextResolveNanos = nowNanos + RESOLVE_DELAY_NANOS.getJitteredDelay(resolveCount++, runtime.getRandom());
+                ExponentialBackoff delay =
+                        selector.countConnectedMembers() > 0 ? CONNECTED_RESOLVE_DELAY_NANOS : RESOLVE_DELAY_NANOS;
+                nextResolveNanos = nowNanos + delay.getJitteredDelay(resolveCount++, runtime.getRandom());
             }
             runtime.wakeAt(nextResolveNanos);
         }
@@ -159,7 +166,7 @@ public final class RouteTracker {
         lastError = failure;
         // A view change since the attempt explains the refusal, and the member may serve again.
         if (attemptViewCount == viewCount) {
-            member.recordRefusal(runtime, failure, nowNanos);
+            selector.recordRefusal(member, failure, nowNanos);
         }
         offerRoute(failure.getRoute(), member.connection);
     }
@@ -171,7 +178,7 @@ public final class RouteTracker {
 
     /** Called regularly while the namespace is in use. */
     public void checkStandby(long nowNanos) {
-        standby.checkIfDue(selector.getCandidates(), selector.getSelectedMember(), getGroupId(), nowNanos);
+        standby.checkIfDue(getGroupId(), nowNanos);
     }
 
     public void onConnectionChanged(NodeConnection connection, long nowNanos) {
@@ -344,6 +351,9 @@ public final class RouteTracker {
         List<String> addresses = route == null
                 ? anyNodeCalls.listCandidateAddresses(true)
                 : anyNodeCalls.listRefreshAddresses(++refreshCount % RESOLVE_CYCLE_LENGTH != 0);
+        if (addresses.isEmpty()) {
+            return;
+        }
         resolveCall = new ResolveCall(anyNodeCalls, namespace, retiredGroupId, knownGroupId, route != null, completion);
         resolveCall.start(addresses);
     }

@@ -26,9 +26,13 @@ final class SlowMemberTimer {
         this.random = random;
     }
 
+    static boolean isSlow(NodeConnection connection) {
+        return connection.getRoundTrips().getMeanQueueDelayNanos() > MAX_QUEUE_DELAY_NANOS;
+    }
+
     /** Call this after each response of the preferred member. Returns true, and restarts, if the client should leave it. */
     boolean pollExpiry(NodeConnection connection, long nowNanos) {
-        if (connection.getRoundTrips().getMeanQueueDelayNanos() <= MAX_QUEUE_DELAY_NANOS) {
+        if (!isSlow(connection)) {
             expiryNanos = NEVER;
         } else if (expiryNanos == NEVER) {
             expiryNanos = nowNanos + random.nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);

@@ -24,9 +24,6 @@ final class StandbyConnection {
     /** For a client that waits for grants. It leaves a deposed primary only once another member reports the new view. */
     private static final long MAX_URGENT_DELAY_NANOS = SECOND_NANOS;
 
-    /** The same after a failure, when all clients of the failed node connect. */
-    private static final long MAX_URGENT_FAILURE_DELAY_NANOS = 4 * SECOND_NANOS;
-
     /** After a failed attempt to connect. The next attempt prefers a member that is not suspected. */
     private static final long RETRY_DELAY_NANOS = 3 * SECOND_NANOS;
 
@@ -34,6 +31,7 @@ final class StandbyConnection {
     private static final long CHECK_INTERVAL_NANOS = 45 * SECOND_NANOS;
 
     private final ClientRuntime runtime;
+    private final MemberSelector selector;
     private final OpenRequest.Receiver routeReceiver;
     private @Nullable NodeConnection connection;
     private boolean checkPending;
@@ -43,7 +41,8 @@ final class StandbyConnection {
     /** The end of the delay that follows the latest change of the primary or loss of a connection. */
     private long failureDelayEndNanos = Long.MIN_VALUE;
 
-    StandbyConnection(ClientRuntime runtime, OpenRequest.Receiver routeReceiver) {
+    StandbyConnection(ClientRuntime runtime, MemberSelector selector, OpenRequest.Receiver routeReceiver) {
+        this.selector = selector;
         this.runtime = runtime;
         this.routeReceiver = routeReceiver;
     }
@@ -62,8 +61,7 @@ final class StandbyConnection {
     /** All clients of a failed node, or of a group that serves again, call this together, so the delay spreads their handshakes. */
     void postponeAfterFailure(long nowNanos) {
         if (connection == null) {
-            failureDelayEndNanos =
-                    nowNanos + runtime.getRandom().nextLong(SECOND_NANOS, MAX_URGENT_FAILURE_DELAY_NANOS);
+            failureDelayEndNanos = selector.drawRecoveryEndNanos(nowNanos);
             nextCheckNanos = Math.max(nextCheckNanos, isUrgent ? failureDelayEndNanos : drawCheckNanos(nowNanos));
         }
     }
@@ -85,8 +83,9 @@ final class StandbyConnection {
         return Math.max(failureDelayEndNanos, nowNanos + delayNanos);
     }
 
-    /** {@code members} are in the order of preference, and {@code memberInUse} has received the latest call. */
-    void checkIfDue(List<Member> members, @Nullable Member memberInUse, long groupId, long nowNanos) {
+    void checkIfDue(long groupId, long nowNanos) {
+        List<Member> members = selector.getCandidates();
+        Member memberInUse = selector.getSelectedMember();
         if (memberInUse != null && memberInUse.connection == connection) {
             restartAfterFailure(nowNanos);
         }
