@@ -96,6 +96,12 @@ public final class RequestQueue<R extends QueuedRequest> {
             dispatcher.refuse(request, createLateRefusal(request, waitNanos));
             return;
         }
+        if (!request.goesFirst && scheduler.isReadingLate()) {
+            refusedClients.add(key);
+            dispatcher.refuse(
+                    request, scheduler.createRefusal(request.queueWeight, "the event loop is behind its sockets"));
+            return;
+        }
         if (backlog == null) {
             backlog = new Backlog();
             backlogsByKey.put(key, backlog);

@@ -38,6 +38,9 @@ public final class RequestScheduler {
     /** Until then the averages may be those of a nearly idle loop, whose requests share no system call. */
     private static final long MIN_SATURATED_NANOS = 5 * TARGET_NANOS;
 
+    /** A renewal waits this long in its socket on each node that it passes. */
+    static final long MAX_UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -115,6 +118,11 @@ public final class RequestScheduler {
         return saturatedNanos < MIN_SATURATED_NANOS
                 ? 0
                 : (long) (getNanosPerWeight() * Math.min(waitingWeight, queueWeight * readyQueues.getSize()));
+    }
+
+    /** Returns true if more requests arrive than the loop can read in time. Only refusals then shorten the wait of renewals. */
+    boolean isReadingLate() {
+        return saturatedNanos >= MIN_SATURATED_NANOS && loop.getUnreadNanos() > MAX_UNREAD_NANOS;
     }
 
     private double getNanosPerWeight() {
@@ -203,7 +211,7 @@ public final class RequestScheduler {
     public int drawRetryDelayMillis() {
         long maxDelayNanos = retryNanos - loop.getNanoTime();
         long delayNanos =
-                maxDelayNanos > MIN_RETRY_DELAY_NANOS ? loop.getRandom().nextLong(maxDelayNanos + 1) : 0;
+                maxDelayNanos > MIN_RETRY_DELAY_NANOS ? loop.getRandom().nextLong(maxDelayNanos / 3, maxDelayNanos) : 0;
         return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(delayNanos, MIN_RETRY_DELAY_NANOS));
     }
 }

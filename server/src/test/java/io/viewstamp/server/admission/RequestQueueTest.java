@@ -246,6 +246,18 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
+    void saturatedLoopThatIsBehindItsSocketsRefusesNewRequests() {
+        addRequests(first, 10_000, 1, 0);
+        runPeriod(TARGET_NANOS / 100);
+        loop.unreadNanos = RequestScheduler.MAX_UNREAD_NANOS;
+        addRequests(first, 1, 1, 0);
+        loop.unreadNanos++;
+        addRequests(first, 1, 1, 0);
+
+        assertThat(first.responses).map(Response::getId).containsExactly(10_002L);
+    }
+
+    @Test
     void periodLastsUntilTheSocketsThatWereReadableAtItsStartAreRead() {
         addRequests(first, 10_000, 1, 0);
         loop.nowMillis += 30;

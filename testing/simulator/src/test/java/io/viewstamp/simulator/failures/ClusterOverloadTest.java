@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.runtime.CpuCosts;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,14 @@ class ClusterOverloadTest extends ScriptedFailureTest {
         assertAllClientsAreServed(goodputs);
         assertThat(goodputs.stream().mapToInt(Integer::intValue).sum())
                 .isGreaterThan(goodputs.size() * CAPACITY_PER_CLIENT * 8 / 10);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "reading the first second of calls takes several seconds, and renewals wait behind them in their sockets")
+    void suddenOverloadBeyondWhatTheNodesCanReadCostsNoGrant() {
+        startCluster();
+        runOverload(25 * CAPACITY_PER_CLIENT);
     }
 
     private static void assertAllClientsAreServed(List<Integer> goodputs) {
