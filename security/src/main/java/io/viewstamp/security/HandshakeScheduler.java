@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -55,8 +56,13 @@ final class HandshakeScheduler {
      */
     static final int MAX_IN_ORDER_TASK_COUNT = 64;
 
-    /** Input is buffered while a task waits. This allows for the requests that a gRPC client sends before any answer. */
+    /** Input is buffered while a task waits. This allows for the requests that a client sends before any answer. */
     private static final int MAX_BUFFERED_INPUT_BYTES = 256 * 1024;
+
+    /** Only {@link #MAX_LARGE_INPUT_COUNT} handshakes may buffer more than this, which exceeds one TLS record. */
+    private static final int SMALL_INPUT_BYTES = 32 * 1024;
+
+    static final int MAX_LARGE_INPUT_COUNT = 1024;
 
     private record Task(Runnable action, long queuedNanos) {}
 
@@ -67,8 +73,8 @@ final class HandshakeScheduler {
     private final TreeMap<Long, Task> firstTasks = new TreeMap<>();
     private final TreeMap<Long, Task> priorityTasks = new TreeMap<>();
 
+    private final Semaphore largeInputPermits = new Semaphore(MAX_LARGE_INPUT_COUNT);
     private long lastSequence;
-    private boolean areFirstTasksPaused;
 
     /** Uses daemon threads, which end when idle. */
     HandshakeScheduler(String threadName) {
@@ -99,10 +105,21 @@ final class HandshakeScheduler {
     SslHandler addTlsHandler(Channel channel, SslContext tlsContext, boolean prioritized) {
         ChannelExecutor executor = new ChannelExecutor(prioritized);
         SslHandler handler = new SslHandler(tlsContext.newEngine(channel.alloc()), executor) {
+            private boolean hasLargeInputPermit;
+
+            private boolean tryKeepInput(int inputBytes) {
+                if (inputBytes > SMALL_INPUT_BYTES && !hasLargeInputPermit && largeInputPermits.tryAcquire()) {
+                    hasLargeInputPermit = true;
+                    // A close fails the handshake.
+                    handshakeFuture().addListener(future -> largeInputPermits.release());
+                }
+                return inputBytes <= (hasLargeInputPermit ? MAX_BUFFERED_INPUT_BYTES : SMALL_INPUT_BYTES);
+            }
+
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
                 super.channelRead(context, message);
-                if (!handshakeFuture().isDone() && actualReadableBytes() > MAX_BUFFERED_INPUT_BYTES) {
+                if (!handshakeFuture().isDone() && !tryKeepInput(actualReadableBytes())) {
                     context.close();
                 }
             }
@@ -144,14 +161,6 @@ final class HandshakeScheduler {
         return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(PEER_PROTOCOL_BYTES), hello) >= 0;
     }
 
-    /** While {@code paused}, only started handshakes and those of peers continue. */
-    void setFirstTasksPaused(boolean paused) {
-        synchronized (this) {
-            areFirstTasksPaused = paused;
-        }
-        threads.execute(this::runTasks);
-    }
-
     private void runTasks() {
         for (Task task = pollTask(); task != null; task = pollTask()) {
             try {
@@ -164,7 +173,7 @@ final class HandshakeScheduler {
 
     private synchronized @Nullable Task pollTask() {
         Map.Entry<Long, Task> entry = priorityTasks.pollFirstEntry();
-        if (entry == null && !areFirstTasksPaused && !firstTasks.isEmpty()) {
+        if (entry == null && !firstTasks.isEmpty()) {
             long waitNanos =
                     nanoClock.getAsLong() - firstTasks.firstEntry().getValue().queuedNanos();
             boolean isBacklogLong = waitNanos > MAX_IN_ORDER_WAIT_NANOS || firstTasks.size() > MAX_IN_ORDER_TASK_COUNT;

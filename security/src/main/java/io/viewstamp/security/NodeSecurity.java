@@ -141,11 +141,6 @@ public final class NodeSecurity implements AutoCloseable {
         return secureChannel(channel, NodeCredentials::outboundContext);
     }
 
-    /** While {@code paused}, no listener starts the handshake of an accepted channel, unless that claims to come from a node. */
-    public void setClientHandshakesPaused(boolean paused) {
-        handshakeScheduler.setFirstTasksPaused(paused);
-    }
-
     /** Returns the node's certificate for an embedded client, which has all rights and must check its callers'. */
     public ClientTls getClientTls() {
         return clientTls;

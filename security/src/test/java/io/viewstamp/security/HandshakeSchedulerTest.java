@@ -88,20 +88,6 @@ class HandshakeSchedulerTest {
         assertThat(order).hasSize(1000);
     }
 
-    @Test
-    void pauseDelaysOnlyNewHandshakesWithoutPriority() {
-        scheduler.setFirstTasksPaused(true);
-        startHandshake("client", false);
-        startHandshake("peer", true);
-        submissions.forEach(Runnable::run);
-        assertThat(order).containsExactly("peer");
-
-        submissions.clear();
-        scheduler.setFirstTasksPaused(false);
-        submissions.forEach(Runnable::run);
-        assertThat(order).containsExactly("peer", "client");
-    }
-
     private EmbeddedChannel receiveClientHello() throws Exception {
         KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
         keyManagers.init(null, null);
@@ -128,6 +114,28 @@ class HandshakeSchedulerTest {
 
         assertThat(server.pipeline().close().isDone()).isTrue();
         assertThat(server.outboundMessages()).isEmpty();
+    }
+
+    private EmbeddedChannel receiveLargeInput() throws Exception {
+        submissions.clear();
+        EmbeddedChannel server = receiveClientHello();
+        server.pipeline().fireChannelRead(Unpooled.wrappedBuffer(new byte[40 * 1024]));
+        return server;
+    }
+
+    @Test
+    void onlyALimitedNumberOfHandshakesBufferLargeInput() throws Exception {
+        List<EmbeddedChannel> servers = new ArrayList<>();
+        while (servers.size() < HandshakeScheduler.MAX_LARGE_INPUT_COUNT) {
+            servers.add(receiveLargeInput());
+        }
+        assertThat(servers).allMatch(EmbeddedChannel::isOpen);
+        assertThat(receiveLargeInput().isOpen()).isFalse();
+
+        servers.remove(0).finishAndReleaseAll();
+        servers.add(receiveLargeInput());
+        assertThat(servers).allMatch(EmbeddedChannel::isOpen);
+        servers.forEach(EmbeddedChannel::finishAndReleaseAll);
     }
 
     @Test

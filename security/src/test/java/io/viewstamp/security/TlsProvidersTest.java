@@ -183,25 +183,33 @@ class TlsProvidersTest {
 
     @ParameterizedTest
     @CsvSource({"JDK, JDK", "JDK, OPENSSL", "OPENSSL, JDK", "OPENSSL, OPENSSL"})
-    void onlyAPeerCompletesItsHandshakeDuringAPause(SslProvider clientProvider, SslProvider serverProvider)
+    void handshakeOfAPeerPrecedesThatOfAnEarlierClient(SslProvider clientProvider, SslProvider serverProvider)
             throws Exception {
         SslContextBuilder serverBuilder = trusted.createServerBuilder(trusted).sslProvider(serverProvider);
         SslContextBuilder clientBuilder = trusted.createClientBuilder(trusted).sslProvider(clientProvider);
-        scheduler.setFirstTasksPaused(true);
         Endpoint clientServer = new Endpoint(serverBuilder);
         Endpoint client = new Endpoint(clientBuilder);
-        runRoundTrips(client, clientServer, 2);
-        assertThat(clientServer.channel.outboundMessages()).isEmpty();
-        assertThat(client.handler.handshakeFuture().isDone()).isFalse();
-
         Endpoint peerServer = new Endpoint(serverBuilder);
-        clientBuilder.applicationProtocolConfig(
-                NodeCredentials.createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME));
-        runRoundTrips(new Endpoint(clientBuilder, true), peerServer, 2);
-        assertThat(peerServer.channel.inboundMessages()).hasSize(1);
+        Endpoint peer = new Endpoint(
+                clientBuilder.applicationProtocolConfig(
+                        NodeCredentials.createAlpnConfig(HandshakeScheduler.PEER_PROTOCOL_NAME)),
+                true);
+        client.sendOutput(clientServer);
+        peer.sendOutput(peerServer);
+        List<HandshakeStatus> clientStatuses = new ArrayList<>();
+        // This runs behind the peer's task, and before the first task of any client.
+        scheduler.new ChannelExecutor(true).execute(() -> {
+            assertThat(peerServer.handler.engine().getHandshakeStatus()).isEqualTo(HandshakeStatus.NEED_WRAP);
+            clientStatuses.add(clientServer.handler.engine().getHandshakeStatus());
+        });
+        tasks.remove().run();
+        assertThat(clientStatuses).containsExactly(HandshakeStatus.NEED_TASK);
 
-        scheduler.setFirstTasksPaused(false);
+        tasks.add(() -> {});
+        runRoundTrips(peer, peerServer, 2);
+        tasks.add(() -> {});
         runRoundTrips(client, clientServer, 2);
+        assertThat(peerServer.channel.inboundMessages()).hasSize(1);
         assertThat(clientServer.channel.inboundMessages()).hasSize(1);
     }
 

@@ -1,19 +1,19 @@
 package io.viewstamp.server;
 
 import io.viewstamp.replication.ReplicaStatus;
-import io.viewstamp.server.runtime.Network;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Delays the TLS handshakes of clients while the replicas of a starting node recover. After a restart of all nodes, the
- * clients' handshakes and refused calls would lengthen each round trip of those recoveries, which the clients wait for.
+ * Delays the replies to clients' Hellos while the replicas of a starting node recover. After a restart of all nodes, the
+ * clients' refused calls would lengthen each round trip of those recoveries, which the clients wait for. Their TLS
+ * handshakes take place meanwhile.
  * Runs on the control loop. See journal/experiments/restart-time.md.
  */
 final class ClientHandshakePause {
     /** A recovery may wait for an absent member indefinitely, and {@code viewstamp status} must then be able to connect. */
-    static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -29,20 +29,21 @@ final class ClientHandshakePause {
         void collectStatuses(Consumer<List<ReplicaStatus>> callback);
     }
 
-    private final Network network;
+    private final Consumer<Boolean> pauseSetter;
     private final Scheduler scheduler;
     private final StatusCollector collector;
     private boolean isActive;
 
-    ClientHandshakePause(Network network, Scheduler scheduler, StatusCollector collector) {
-        this.network = network;
+    ClientHandshakePause(Consumer<Boolean> pauseSetter, Scheduler scheduler, StatusCollector collector) {
+        this.pauseSetter = pauseSetter;
         this.scheduler = scheduler;
         this.collector = collector;
     }
 
     void startIfRecovering(List<ReplicaStatus> statuses) {
-        isActive = isRecovering(statuses) && network.trySetClientHandshakesPaused(true);
+        isActive = isRecovering(statuses);
         if (isActive) {
+            pauseSetter.accept(true);
             scheduler.schedule(MAX_DURATION_NANOS, this::resumeHandshakes);
             checkStatuses(statuses);
         }
@@ -64,7 +65,7 @@ final class ClientHandshakePause {
     void resumeHandshakes() {
         if (isActive) {
             isActive = false;
-            var _ = network.trySetClientHandshakesPaused(false);
+            pauseSetter.accept(false);
         }
     }
 }

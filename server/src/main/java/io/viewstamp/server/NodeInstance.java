@@ -157,7 +157,7 @@ public final class NodeInstance {
                 clients::announceAddressChange,
                 supervisor::onDiskSuperseded);
         handshakePause = new ClientHandshakePause(
-                runtime.getNetwork(),
+                transport::setClientHandshakesPaused,
                 dataPlane::schedule,
                 callback -> dataPlane.collectReports(replicas -> callback.accept(listStatuses(replicas))));
     }

@@ -5,14 +5,10 @@ import static io.viewstamp.server.ClientHandshakePause.POLL_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.replication.ReplicaStatus;
-import io.viewstamp.server.runtime.ConnectionHandler;
-import io.viewstamp.server.runtime.EventLoop;
-import io.viewstamp.server.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,25 +19,8 @@ class ClientHandshakePauseTest {
     private final Map<Long, Runnable> timersByDelay = new HashMap<>();
     private int recoveringCount = REPLICA_COUNT;
 
-    private final Network network = new Network() {
-        @Override
-        public Listener listen(Function<EventLoop, ConnectionHandler> handlerFactory) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void connect(EventLoop loop, String address, ConnectionHandler handler) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean trySetClientHandshakesPaused(boolean paused) {
-            return pauseChanges.add(paused);
-        }
-    };
-
-    private final ClientHandshakePause pause =
-            new ClientHandshakePause(network, timersByDelay::put, callback -> callback.accept(listStatuses()));
+    private final ClientHandshakePause pause = new ClientHandshakePause(
+            pauseChanges::add, timersByDelay::put, callback -> callback.accept(listStatuses()));
 
     private List<ReplicaStatus> listStatuses() {
         return IntStream.range(0, REPLICA_COUNT)

@@ -101,12 +101,8 @@ final class NettyNetwork implements Network {
     }
 
     @Override
-    public boolean trySetClientHandshakesPaused(boolean paused) {
-        if (security == null) {
-            return false;
-        }
-        security.setClientHandshakesPaused(paused);
-        return true;
+    public boolean hasTls() {
+        return security != null;
     }
 
     private void initializeChannel(Channel channel, ConnectionHandler handler, boolean inbound) {

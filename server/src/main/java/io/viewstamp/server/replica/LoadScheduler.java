@@ -27,10 +27,10 @@ public final class LoadScheduler {
     /** Lets decoding overlap execution. */
     private static final int MAX_STARTED_COUNT = 3;
 
-    /** Bounds the length of a loop iteration, and so each round trip of the recoveries and requests beside the loads. */
-    private static final int MAX_SLICES_PER_ITERATION = 3;
-
-    /** Beyond that count, primaries load for as long as the loop's other work has taken, within these two limits. */
+    /**
+     * An iteration has one slice, which leaves requests most of their budget of CPU time. Beyond that, primaries load for
+     * as long as the loop's other work has taken, within these two limits.
+     */
     private static final long MAX_PRIMARY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int MAX_PRIMARY_SLICE_COUNT = 100;
@@ -89,8 +89,7 @@ public final class LoadScheduler {
         long primaryNanos = Math.min(startNanos - scheduledNanos, MAX_PRIMARY_NANOS);
         for (int count = 0; count < MAX_PRIMARY_SLICE_COUNT && !slicesByState.isEmpty(); count++) {
             HostedState next = selectNextState();
-            if (count >= MAX_SLICES_PER_ITERATION
-                    && !(next.isPrimary() && loop.getNanoTime() - startNanos < primaryNanos)) {
+            if (count > 0 && !(next.isPrimary() && loop.getNanoTime() - startNanos < primaryNanos)) {
                 break;
             }
             Objects.requireNonNull(slicesByState.remove(next)).run();

@@ -23,7 +23,7 @@ final class StateLoader {
     private static final int SLICE_BYTES = 512 * 1024;
 
     /** Uncompiled code that shares its core needs far longer than this for {@link #SLICE_BYTES}. */
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** Added to each command's length, so that the byte limit also bounds the number of commands. */
     private static final int COMMAND_OVERHEAD_BYTES = 256;

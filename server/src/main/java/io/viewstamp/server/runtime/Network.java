@@ -24,11 +24,8 @@ public interface Network {
         connect(loop, address, handler);
     }
 
-    /**
-     * While {@code paused}, accepted connections of clients wait for their TLS handshake. Returns false if the network
-     * has no TLS, and the call therefore has no effect. Any thread may call it.
-     */
-    default boolean trySetClientHandshakesPaused(boolean paused) {
+    /** Returns true if connections use TLS. */
+    default boolean hasTls() {
         return false;
     }
 

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.AuthenticationException;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.Principal;
@@ -16,8 +17,10 @@ import io.viewstamp.server.api.PeerDisk;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,15 +30,22 @@ final class InboundHandshake implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(InboundHandshake.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
 
-    /** Per node. At this count the oldest is closed, so that silent connections cannot keep peers out. */
-    private static final int MAX_PENDING_COUNT = 2048;
+    // The pending connections that a node has descriptors and memory for beside all its clients.
+    private static final int MIN_RESERVED_COUNT = 128;
+    private static final int MAX_RESERVED_COUNT = 2048;
 
-    /** The same for a node with few file descriptors or little memory. */
-    private static final int MIN_PENDING_COUNT = 128;
+    /** Bounds the buffers of unauthenticated connections. */
+    private static final int MAX_PENDING_COUNT = 8192;
+
+    /** Also spreads the first requests of the waiting clients. */
+    private static final long PAUSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Transport transport;
     private final FramedChannel channel;
     private boolean finished;
+
+    /** Set while an admitted client waits for its reply. */
+    private @Nullable Supplier<ChannelListener> clientAcceptor;
 
     InboundHandshake(Transport transport, FramedChannel channel) {
         this.transport = transport;
@@ -45,11 +55,7 @@ final class InboundHandshake implements ChannelListener {
     @Override
     public void onOpen() {
         SequencedSet<FramedChannel> pending = transport.getPendingHandshakes(channel.getLoop());
-        int maxPendingCount = Math.clamp(
-                transport.getSettings().clientConnections().getTotal().getLimit() / 4,
-                MIN_PENDING_COUNT,
-                MAX_PENDING_COUNT);
-        if (pending.size() >= maxPendingCount / transport.getReplicaLoops().size()) {
+        if (pending.size() >= getMaxPendingCount() / transport.getReplicaLoops().size()) {
             pending.removeFirst().close();
         }
         pending.add(channel);
@@ -61,6 +67,17 @@ final class InboundHandshake implements ChannelListener {
         });
     }
 
+    /**
+     * At this count per node the oldest is closed, so that silent connections cannot keep peers out. Its retry closes the
+     * next one, so with TLS the limit includes room for the absent clients, which connect together after a restart.
+     */
+    private long getMaxPendingCount() {
+        ResourceBudget connections = transport.getSettings().clientConnections().getTotal();
+        long reservedCount = Math.clamp(connections.getLimit() / 4, MIN_RESERVED_COUNT, MAX_RESERVED_COUNT);
+        long freeCount = transport.hasTls() ? Math.max(0, connections.getLimit() - connections.getUsed()) : 0;
+        return Math.min(reservedCount + freeCount / 2, MAX_PENDING_COUNT);
+    }
+
     private void finishHandshake() {
         if (!finished) {
             finished = true;
@@ -70,6 +87,11 @@ final class InboundHandshake implements ChannelListener {
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        if (clientAcceptor != null) {
+            // This client has not waited for the reply.
+            acceptClient().onFrame(buffer, offset, length);
+            return;
+        }
         finishHandshake();
         Hello hello = Hello.parser().parseFrom(buffer, offset, length);
         Principal principal;
@@ -100,15 +122,17 @@ final class InboundHandshake implements ChannelListener {
             if (isGateway) {
                 channel.pinPermit();
             }
-            channel.send(reply);
-            channel.setListener(transport
-                    .getListener()
-                    .onClientConnected(
-                            channel,
-                            principal,
-                            reply.getClusterId(),
-                            FeatureLevel.negotiate(hello.getFeatureLevel()),
-                            isGateway));
+            int featureLevel = FeatureLevel.negotiate(hello.getFeatureLevel());
+            clientAcceptor = () -> {
+                channel.send(reply);
+                ChannelListener listener = transport
+                        .getListener()
+                        .onClientConnected(channel, principal, reply.getClusterId(), featureLevel, isGateway);
+                channel.setListener(listener);
+                return listener;
+            };
+            channel.getConnection().setMaxFrameBytes(Limits.MAX_REQUEST_BYTES);
+            acceptClientUnlessPaused();
         } else if (hello.getPeer().hasDeposit() || hello.getPeer().hasClaimId()) {
             channel.send(reply.toBuilder()
                     .setWitnessed(transport.getWitnessTable().handleRequest(hello.getPeer()))
@@ -142,6 +166,37 @@ final class InboundHandshake implements ChannelListener {
         } else {
             acceptPeer(hello, reply);
         }
+    }
+
+    @Override
+    public boolean tryReserveFrame(int frameBytes) {
+        return clientAcceptor != null && acceptClient().tryReserveFrame(frameBytes);
+    }
+
+    @Override
+    public void onOversizedFrame(byte[] prefix, long frameBytes) throws IOException {
+        if (clientAcceptor == null) {
+            ChannelListener.super.onOversizedFrame(prefix, frameBytes);
+        } else {
+            acceptClient().onOversizedFrame(prefix, frameBytes);
+        }
+    }
+
+    private void acceptClientUnlessPaused() {
+        if (clientAcceptor == null) {
+            return;
+        }
+        if (transport.areClientHandshakesPaused()) {
+            channel.getLoop().schedule(PAUSE_POLL_NANOS, this::acceptClientUnlessPaused);
+        } else {
+            acceptClient();
+        }
+    }
+
+    private ChannelListener acceptClient() {
+        Supplier<ChannelListener> acceptor = Objects.requireNonNull(clientAcceptor);
+        clientAcceptor = null;
+        return acceptor.get();
     }
 
     private Principal authenticateSender(Hello hello) throws AuthenticationException {
@@ -246,6 +301,7 @@ final class InboundHandshake implements ChannelListener {
 
     @Override
     public void onClosed(CloseCause cause, String detail) {
+        clientAcceptor = null;
         finishHandshake();
     }
 }

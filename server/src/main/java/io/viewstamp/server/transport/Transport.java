@@ -32,6 +32,8 @@ public final class Transport {
     /** By loop index: the accepted connections that have not sent their Hello, the oldest first. */
     private final List<SequencedSet<FramedChannel>> pendingHandshakes = new ArrayList<>();
 
+    private volatile boolean areClientHandshakesPaused;
+
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
     private final Map<String, PeerActivity> activities = new ConcurrentHashMap<>();
@@ -212,6 +214,19 @@ public final class Transport {
 
     PeerConnections getConnections(Loop loop) {
         return peerConnections.get(loop.getIndex());
+    }
+
+    /** While {@code paused}, an admitted client with TLS gets no reply to its Hello. Any thread may call it. */
+    public void setClientHandshakesPaused(boolean paused) {
+        areClientHandshakesPaused = paused && hasTls();
+    }
+
+    boolean hasTls() {
+        return network.hasTls();
+    }
+
+    boolean areClientHandshakesPaused() {
+        return areClientHandshakesPaused;
     }
 
     SequencedSet<FramedChannel> getPendingHandshakes(Loop loop) {
