@@ -24,6 +24,12 @@ public final class LoadScheduler {
     /** Once a primary has loaded, its clients reconnect, renew their sessions and send their backlog. */
     private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** The same on a busy loop, which competes with the compilers. See journal/experiments/restart-time.md. */
+    private static final long BUSY_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A loop is busy if it has used this share of a core since that load. */
+    private static final double BUSY_CPU_SHARE = 0.25;
+
     /** Lets decoding overlap execution. */
     private static final int MAX_STARTED_COUNT = 3;
 
@@ -49,6 +55,7 @@ public final class LoadScheduler {
     private long scheduledNanos;
     private @Nullable HostedState lastLoadedPrimary;
     private long primaryLoadedNanos;
+    private long primaryLoadedCpuNanos;
 
     public LoadScheduler(Loop loop) {
         this.loop = loop;
@@ -60,6 +67,7 @@ public final class LoadScheduler {
         if (loader == null && startedStates.contains(state) && state.isPrimary()) {
             lastLoadedPrimary = state;
             primaryLoadedNanos = loop.getNanoTime();
+            primaryLoadedCpuNanos = loop.getCpuNanos();
         }
         setMembership(waitingStates, state, loader != null && !loader.isStarted() && !state.isUnloaded());
         setMembership(startedStates, state, loader != null && loader.isStarted());
@@ -129,10 +137,17 @@ public final class LoadScheduler {
 
     /** A restarted primary may learn only after its load that it has a successor. */
     private boolean isBacklogExpected() {
-        if (loop.getNanoTime() - primaryLoadedNanos >= BACKLOG_NANOS) {
+        if (lastLoadedPrimary != null && hasBacklogEnded()) {
             lastLoadedPrimary = null;
         }
         return lastLoadedPrimary != null && lastLoadedPrimary.isPrimary();
+    }
+
+    private boolean hasBacklogEnded() {
+        long elapsedNanos = loop.getNanoTime() - primaryLoadedNanos;
+        return elapsedNanos >= BUSY_BACKLOG_NANOS
+                || (elapsedNanos >= BACKLOG_NANOS
+                        && loop.getCpuNanos() - primaryLoadedCpuNanos < BUSY_CPU_SHARE * elapsedNanos);
     }
 
     private static StateLoader getLoader(HostedState state) {
