@@ -346,6 +346,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Memory, disks and overload
 
+- [A nearly full node began its checkpoints late](full-node-checkpoints-late.md)
 - [After a pause, busy nodes kept losing grants](regrant-loop.md)
 - [Balancing after a scale-out cost live workers their grants](scale-out-costs-grants.md)
 - [Late renewals made a healthy worker back off](late-worker-backs-off.md)

@@ -9,7 +9,7 @@
 | `StalledCheckpointTest`: the primaries of idle groups | They left a node that cannot free its log only at their next write. That write waited, and could end with an unknown outcome. | After 10 s, each loop transfers one primary per tick. |
 
 All three have their former assertions again. With a backlog of a quarter of the room, the history's bound failed on 4 of 60 seeds; with a 16th, on none of 80.
-The log's bound failed on 11 of 80 seeds before the last fix, and still fails on 1 of 80: nothing but the receive window stops writes that outpace a running checkpoint.
+The log's bound failed on 11 of 80 seeds before the last fix, and on 1 of 80 until [checkpoints began earlier](full-node-checkpoints-late.md).
 
 **Cost.** More compactions and checkpoints on a nearly full node.
 

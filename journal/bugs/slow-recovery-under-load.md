@@ -62,3 +62,5 @@ Its precedence in `DownloadScheduler` ends after 2 s, and it then shares the nod
 
 A precedence that lasts while chunks arrive, for up to 8 s, was written but not kept: both runs to measure it timed out in their set-up on an overloaded machine. It could not meet the limit either, since the phases
 before the download take 3 s even at 16,000 ops/s.
+
+Without G1's refinement and with paced loops, one full-size run of seed 730103 needed 5.4 s after the reboot and 6.2 s after the wipe, on a machine with 29 of 32 cores busy. It was ended before its history check.

@@ -189,3 +189,45 @@ No Java method has over 2%. With live traffic the node needs more than the 16 s 
 | An ahead-of-time cache from `StartupTraining`, for that node | It listened after 2.0, 2.1 and 2.6 s instead of 2.4, 2.5 and 2.7, and needed the same CPU time. That does not pay for 19 s more in every build. |
 | The same with profiles from a loaded node, for a restart of all | The nodes did not start with that cache on the benchmark's machine, and the run was not repeated. [The etcd API](etcd-throughput.md#attempts) gained nothing from such profiles. |
 | Remembering a validated certificate chain | The loop validates each client's chain a second time, which is 6% of its time after a restart. Not built. |
+
+# Fourth round: the backlog before the backups
+
+`bench forlane-third --faults restart-all --warm-up 8s --duration 1s` on VMs with 32 cores, with a throwaway patch that logged the loads. Times are seconds from the launch. Each row is one run, and none had a violation.
+The blocks differ in their VM, and in the admission and the client, which changed at the same time. **The target of 8 s is still missed.**
+
+| Variant | Last node listens | Last primary has loaded | Handshakes end | Full goodput | Healthy | Failed calls (thousands) |
+|---|---|---|---|---|---|---|
+| Cached chains, no refinement | 3.6 | 6.0 | Over 14 | 12.5 | 13.3 | 68 |
+| And the prefetch, with only C1, as a bound | 3.0 | 4.6 | 14 | 11.5 | 12.1 | 16 |
+| The prefetch, and an ahead-of-time cache with `AOTCompileEagerly` | 2.9 | 5.3 | 14 | 11.5 | 12.4 | 22 |
+| The prefetch, one C2 thread and later profiling | 3.2 | 5.8 | Over 14 | 14.5 | 15.0 | 94 |
+| | | | | | | |
+| [Handshakes without the limit](../decisions/handshake-cost.md) | 3.4 | 6.2 | 11 | 15.5 | 15.5 | 139 |
+| And future primaries load during the recovery | 3.2 | 6.1 | 11 | 14.5 | 15.1 | 124 |
+| And backups wait 5 s | 3.3 | 5.5 | 12 | 14.5 | 15.7 | 57 |
+| The second row without TLS, as a bound | 2.9 | 6.7 | 6 | 10.0 | 12.4 | 3 |
+| | | | | | | |
+| TLS during the recovery, slices of 3 ms; 7.1 stolen cores | 5.4 | 10.6 | 13 | 20.0 | 19.5 | 402 |
+| The same; 4.7 stolen cores | 4.0 | 8.1 | 10 | 17.0 | 17.0 | 225 |
+| **And backups wait 5 s** | 3.1 | 6.4 | 8 | **10.0** | 16.6 | 27 |
+| The same; 6.6 stolen cores | 4.0 | 7.8 | 10 | 11.5 | 18.1 | 81 |
+
+Stolen cores are those before the fault. The last two rows had a fixed wait. The product waits beyond 2 s only on a loop that uses a quarter of a core; these used over half.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| `FilePrefetcher` reads the WAL while the process sets up TLS. | The median node opened its storage after 2.1-2.5 s in the first block, against 2.8 s in its one run without. Later blocks had 2.2-2.8 s, so the gain is at most 0.5 s. |
+| Backups wait 5 s on a busy loop. | 10.0 and 11.5 s against 17.0 and 20.0, alternately. It gained nothing while handshakes lasted until 11 s, as in the third round. **It costs** up to 3 s until all backups have loaded. |
+| An iteration has one slice of 3 ms instead of three of 10 ms. | Not separated. `RequestScheduler` counts slices as the cost of requests, so by its rule 30 ms leave the minimum budget. Clients then shed new calls until the backups had loaded. |
+
+## Not kept
+
+- **Loading the future primary during its group's recovery.** The median primary had loaded 0.7 s earlier, but the recoveries took 0.9 s longer and the last primary gained nothing. It may pay where groups wait for a slow machine.
+- **The ahead-of-time cache.** The earlier attempts lacked the experimental flag `AOTCompileEagerly`. With it the compilers use the idle first seconds and finish about 3 s earlier, but the goodput gained at most 1 s. Each build would need a training run under load.
+
+## What stands in the way
+
+Primaries have loaded after 6.4 s, of which 3 s are the JVM and the disk that five nodes share. The remaining 3.6 s are the backlog of 300,000 calls, on cores of which the compilers take 7.5 of 20.
+Neither C1 alone nor the absence of TLS reached 8 s. The generators' eight loops are 80-100% busy for most of that time too.

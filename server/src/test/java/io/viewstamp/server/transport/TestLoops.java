@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.NodeRuntime;
 
 public final class TestLoops {
@@ -7,6 +8,10 @@ public final class TestLoops {
 
     /** Returns a loop that has the clock of {@code runtime}, and runs no task. */
     public static Loop createClockOnlyLoop(NodeRuntime runtime) {
-        return new Loop(null, runtime, 0, 1, _ -> {});
+        return createLoop(null, runtime);
+    }
+
+    public static Loop createLoop(EventLoop eventLoop, NodeRuntime runtime) {
+        return new Loop(eventLoop, runtime, 0, 1, _ -> {});
     }
 }
