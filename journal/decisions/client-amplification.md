@@ -44,6 +44,11 @@ At ten times the capacity, a client that had been refused stayed poor: after its
 
 Replacing one for one also kept the first seconds' backlog, and latency was still 6 s five seconds after the load. Dropping every stale call was rejected, because a single burst would lose calls that can still succeed.
 
+## Goodput
+
+With the nodes' sliced reads, two and ten times the capacity gave 2,400 results a second, only 80% of the 3,000 without an overload. Reads and writes are shed separately, so writes rose from a fifth to half of the results.
+With that mix the capacity is 2,600, and the goodput 92% of it. I had expected larger batches to help: a least window of 4 or 8 after a refusal, instead of 1, lowered the goodput at ten times the capacity to 2,150 and 1,900.
+
 ## Spreading pays
 
 `fleet-small` at a fifth of its size on eight shared cores, one run each, with a temporary switch:
