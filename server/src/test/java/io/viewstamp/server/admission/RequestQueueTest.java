@@ -282,6 +282,21 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
+    void streamsSeeASaturatedLoopOnlyWhileALastingBacklogExists() {
+        DeliveryWindow window = new DeliveryWindow(loop.loop, List.of(loop.loop), scheduler);
+        addRequests(first, 10_000, 1, 0);
+        assertThat(window.isLoopSaturated()).isFalse();
+
+        int dispatchedCount = runPeriod(TARGET_NANOS / 100);
+        assertThat(window.isLoopSaturated()).isTrue();
+
+        while (dispatchedCount > 0) {
+            dispatchedCount = runPeriod(TARGET_NANOS / 100);
+        }
+        assertThat(window.isLoopSaturated()).isFalse();
+    }
+
+    @Test
     void retryDelaysSpreadOverATimeThatGrowsWithEachRefusalAndThenFalls() {
         addRequests(first, BURST_WEIGHT + 1, 1, 0);
         runPeriod(TARGET_NANOS / 100);
