@@ -8,6 +8,6 @@
 
 **Fix.** A worker waits for a timely renewal, and then resigns all its shards [in one entry](../decisions/cheap-loss.md), which also grants them again.
 
-**Test.** `LateRenewalTest.lossesEndSoonAfterAPauseOfAllNodes`, `LateWorkerTest` and `LateWorkersTest`. In the tester's script all shards were owned after 4 s, and none was lost again.
+**Test.** `LateRenewalTest.lossesEndSoonAfterAPauseOfAllNodes`, `LateWorkerTest` and `LateWorkersTest`. In the tester's script all shards were owned after 4 to 6 s, and none was lost again.
 
 **Cost.** A new command at feature level 5. Clients up to 0.4.0 still resign each shard at once.

@@ -16,6 +16,9 @@ A table completed only if it was the latest. Only the loops' CPU time limited th
 **Test.** `OwnerStreamTest`: `observersShareTheirEncodingsAndCompleteTablesWhileOwnersKeepChanging`, `largeTablesArePacedAndDelayNoSmallChange` and `overloadedMemberSendsSeveralChangesInOneUpdate`.
 With the first two parts and the limit on bytes, the full `fleet` carried its 5,000 routers. The limit on small updates came later.
 
+**A mistake.** After a pass of several parts, the first version could complete the table with an update that was older than the last part, and so mixed two revisions. A tester (a model) found it.
+A stream now accepts no update older than one that it has sent (`outdatedUpdateDoesNotCompleteATableWithLaterParts`).
+
 **Cost.** Routers lag during an overload: by about a second with 2,000 per member.
 
 **Remains.** A router completes no table while its changes per round exceed one part. That is 1 MiB, or 256 KiB for a client of 0.3.0. An entire table of 65,536 shards fits if its workers' names and instance ids total 500 KB.

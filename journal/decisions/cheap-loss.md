@@ -23,14 +23,14 @@ In 0.4.0, late renewals created work that made more renewals late. Three nodes o
 
 ## Measurements
 
-Each row is one run on eight cores of a shared machine. "Other changes" are those of the same release to renewals, request scheduling and the client's retries.
+Unless stated, a row is one run on eight cores of a shared machine. "Other changes" are those of the same release to renewals, request scheduling and the client's retries.
 
 | After the pause of 3 s | All shards owned after | Grants lost later than 10 s |
 |---|---|---|
 | 0.4.0, five runs | 40 s to never | Up to 772,804 |
 | This design without the other changes | 11 s | 1,881 |
 | The other changes and this design, with single resignations | 12 s | 8,154 |
-| Both | 4 s | 0; only those of the pause itself were lost |
+| Both, four runs | 4, 6, 5 and 4 s | 0; only those of the pause itself were lost |
 
 | The scale-out, with 57,036 handoffs | Handoffs a second | Lost grants |
 |---|---|---|

@@ -68,7 +68,7 @@ final class ElectionCommands implements CommandHandler {
     public void completeEntry(Command command, LogEntry.Builder entry, PrimaryInputs inputs) {
         ResignRequest request = command.getResign();
         if (request.getReason() == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
-                && inputs.isSessionLate(request.getSession().getSessionId())) {
+                && inputs.wasLateDuringGrant(request.getSession().getSessionId(), request.getToken())) {
             entry.getWriteBuilder()
                     .getCommandBuilder()
                     .getResignBuilder()

@@ -11,6 +11,6 @@ public interface PrimaryInputs {
 
     NamespaceOptions getOptions();
 
-    /** Returns true if the renewals of the session show that its client has recently been past its deadline. */
-    boolean isSessionLate(long sessionId);
+    /** Returns true if the renewals of the session show that its client has recently been past its deadline during the grant. */
+    boolean wasLateDuringGrant(long sessionId, long token);
 }

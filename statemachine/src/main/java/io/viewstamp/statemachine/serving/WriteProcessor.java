@@ -157,8 +157,8 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     @Override
-    public boolean isSessionLate(long sessionId) {
-        return lateSessions.isLate(sessionId, clock.getMillis());
+    public boolean wasLateDuringGrant(long sessionId, long token) {
+        return lateSessions.wasLateDuringGrant(sessionId, token, clock.getMillis());
     }
 
     @Override
@@ -237,7 +237,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     private void renewSessions(Request request, Caller caller, boolean isNoted) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
-        lateSessions.recordRenewal(request.getRenewSessions(), clock.getMillis());
+        lateSessions.recordRenewal(request.getRenewSessions(), state.keys.getRevision(), clock.getMillis());
         planScheduler.onRenewed(request.getRenewSessions());
         if (isNoted) {
             renewalRecord.recordRenewal(request.getRenewSessions().getSessionsList());

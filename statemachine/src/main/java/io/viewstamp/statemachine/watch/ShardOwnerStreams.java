@@ -165,6 +165,9 @@ final class ShardOwnerStreams {
         /** Of the oldest part of the current pass. */
         private OwnerPart.@Nullable Source passSource;
 
+        /** Of the newest part that has been sent. After a pass of several parts, it can be ahead of {@link #revision}. */
+        private long sentVersion;
+
         // When the request was confirmed. No complete table is older.
         private long startVersion;
         private long startRevision;
@@ -238,6 +241,7 @@ final class ShardOwnerStreams {
                     ? part.source
                     : requireNonNull(passSource);
             passSource = source;
+            sentVersion = Math.max(sentVersion, part.source.version());
             nextShard = part.nextShard;
             if (nextShard == 0) {
                 revision = source.changeRevision();
@@ -294,6 +298,7 @@ final class ShardOwnerStreams {
                     && key.fromRevision() != EMPTY_TABLE_REVISION
                     && key.fromRevision() <= revision
                     && revision < part.medianRevision
+                    && sentVersion <= part.source.version()
                     && resumedTableSize <= Math.max(key.resumedTableSize(), part.source.tableSize())
                     && (part.outdatedUseCount > 0 || part.source.version() == key.observedSet().version);
         }

@@ -144,6 +144,19 @@ class LateWorkersTest {
     }
 
     @Test
+    void failureOfAGrantAfterTheLastLateRenewalCounts() {
+        Member member = fleet.start(2).getFirst();
+        int shard = member.getShards().getFirst();
+        member.renewLate(2 * TestFleet.TTL_MILLIS);
+        member.resignShard(shard, SHARD_RESIGN_REASON_DEADLINE_PASSED);
+
+        member.resignShard(shard, SHARD_RESIGN_REASON_ACQUIRE_FAILED);
+
+        assertThat(member.getMemberInfo().getFailureCount()).isOne();
+        assertThat(member.getShards()).doesNotContain(shard);
+    }
+
+    @Test
     void failureCountsBeforeTheDeadlineAndAfterTheLimitOfLateness() {
         List<Member> members = fleet.start(3);
         members.get(0).renewLate(TestFleet.TTL_MILLIS / 2);

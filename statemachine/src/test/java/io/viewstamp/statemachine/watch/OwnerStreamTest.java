@@ -293,6 +293,34 @@ class OwnerStreamTest {
     }
 
     @Test
+    void outdatedUpdateDoesNotCompleteATableWithLaterParts() {
+        List<Grant> grants = List.copyOf(fleet.start(1).getFirst().grants.values());
+        grants.subList(0, 300).forEach(grant -> proclaim(grant, grant.getElection() + "x".repeat(4000)));
+        IntStream.range(0, 32).forEach(_ -> new Observer(true).open().allowResponses(0));
+        Observer fast = openObserver();
+        fleet.runFor(2000);
+        Observer slow = new Observer(true);
+        fleet.group.deliveryCapacity = 0;
+        slow.open().allowResponses(1);
+        fast.allowResponses(0);
+        fleet.group.deliveryCapacity = 1;
+        fleet.group.runUntilIdle();
+
+        // The fast observer leaves a shared update, which is older than the slow one's second part.
+        grants.subList(300, 364).forEach(grant -> proclaim(grant, "first"));
+        fast.allowResponses(1);
+        fleet.group.runUntilIdle();
+        proclaim(grants.getLast(), "second");
+        completedTables.clear();
+        slow.allowResponses(2);
+        fleet.group.runUntilIdle();
+
+        Map<Integer, Owner> expected = readOwners();
+        assertThat(completedTables.stream().map(Map.Entry::getKey)).containsExactly(fleet.group.getRevision());
+        assertThat(slow.table.equals(expected)).isTrue();
+    }
+
+    @Test
     void firstTableOfALaterObserverIsNoOlderThanItsRequest() {
         Grant grant = fleet.start(1).getFirst().grants.firstEntry().getValue();
         IntStream.range(0, 40).forEach(_ -> openObserver());
