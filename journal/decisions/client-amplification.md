@@ -29,7 +29,8 @@ Simulated nodes that are 30 times slower than real ones, and 300 clients with a 
 | 50 writes in flight per client | 1.50 attempts per call, 1,118 handshakes, 299 lost grants | 0.96 attempts per call over 16 s, no handshake and no lost grant. Without the trial call: 1.31 and 1.55, and 0 and 230 lost grants. |
 | 35,000 calls/s with a timeout of 1 s | 2,638 results/s, 203 handshakes | 3,089 and 3,147, with 67 and 81 handshakes. The highest rate without a failure is about 3,000. |
 
-On real processes, the pause of 3 s was followed by 1.0 to 1.3 attempts per call for 5 s, instead of 2.1 to 7.3 for 30 s. That includes the nodes' changes, and not yet the trial call.
+On real processes, a pause of 3 s and the 3 s after it had 1.23 attempts per call, and the worst second 1.47; then it was 1.00. Before, it was 2.1 to 7.3 for the 30 s of the run. That includes the nodes' changes, and is one run each.
+The paused clients still opened 2,600 connections, as a renewal dials a third member when two are silent.
 
 ## Fairness under shedding
 
