@@ -1,4 +1,4 @@
-"""Slow links and refusals, against fake nodes in virtual time."""
+"""Slow links, refusals and busy event loops, against fake nodes in virtual time."""
 
 import asyncio
 import collections
@@ -15,6 +15,11 @@ from viewstamp._core import clock
 
 LINK_BYTES_PER_SECOND = 1_250_000
 SEGMENT_BYTES = 16_384
+HELLO_REPLY = proto.HelloReply(protocol_version=1, feature_level=4)
+
+
+def encode_frame(message):
+    return struct.pack(">I", message.ByteSize()) + message.SerializeToString()
 
 
 class VirtualTimeSelector(selectors.DefaultSelector):
@@ -33,6 +38,7 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
     def __init__(self):
         self.selector = VirtualTimeSelector()
         self.nodes = []
+        self.responds_immediately = False
         super().__init__(self.selector)
 
     def time(self):
@@ -44,8 +50,11 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
             return await super().create_connection(protocol_factory, **options)
         client_socket, node_socket = socket.socketpair()
         node = self.nodes[port - 1]
-        streams = await asyncio.open_connection(sock=node_socket)
-        node.tasks.add(self.create_task(node.serve_connection(*streams)))
+        if self.responds_immediately:
+            await self.connect_accepted_socket(lambda: ImmediateResponder(node), node_socket)
+        else:
+            streams = await asyncio.open_connection(sock=node_socket)
+            node.tasks.add(self.create_task(node.serve_connection(*streams)))
         return await super().create_connection(protocol_factory, sock=client_socket)
 
     def block(self, seconds):
@@ -97,10 +106,10 @@ class FakeNode:
         self.tasks.add(asyncio.create_task(self._send_responses(responses, writer)))
         with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
             await self._read_frame(reader, responses)
-            responses.put_nowait(proto.HelloReply(protocol_version=1, feature_level=4))
+            responses.put_nowait(HELLO_REPLY)
             while True:
                 request = proto.Request.FromString(await self._read_frame(reader, responses))
-                responses.put_nowait(self._create_response(request))
+                responses.put_nowait(self.create_response(request))
 
     async def _read_frame(self, reader, responses):
         (length,) = struct.unpack(">I", await reader.readexactly(4))
@@ -116,13 +125,12 @@ class FakeNode:
             if isinstance(message, proto.Response) and message.HasField("range"):
                 silence_seconds, self.silence_seconds = self.silence_seconds, 0
                 await asyncio.sleep(silence_seconds)
-            frame = struct.pack(">I", message.ByteSize()) + message.SerializeToString()
-            async for segment in self.downlink.transmit(frame):
+            async for segment in self.downlink.transmit(encode_frame(message)):
                 if writer.is_closing():
                     return
                 writer.write(segment)
 
-    def _create_response(self, request):
+    def create_response(self, request):
         response = proto.Response(id=request.id)
         command = request.write.command
         if request.HasField("resolve") or request.HasField("locate_primary"):
@@ -140,6 +148,28 @@ class FakeNode:
         elif command.HasField("open_session"):
             response.write.session.ttl_millis = command.open_session.ttl_millis
         return response
+
+
+class ImmediateResponder(asyncio.Protocol):
+    """Answers for `node` in one iteration of the loop. The node's own tasks need about ten."""
+
+    def __init__(self, node):
+        self.node = node
+        self.buffer = b""
+        self.has_hello = False
+
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def data_received(self, data):
+        self.buffer += data
+        while len(self.buffer) >= (end := 4 + int.from_bytes(self.buffer[:4])):
+            frame, self.buffer = self.buffer[4:end], self.buffer[end:]
+            if self.has_hello:
+                message = self.node.create_response(proto.Request.FromString(frame))
+            else:
+                message, self.has_hello = HELLO_REPLY, True
+            self.transport.write(encode_frame(message))
 
 
 @contextlib.asynccontextmanager
@@ -212,6 +242,20 @@ def test_large_put_succeeds_on_a_slow_link(loop):
             return await count_successes([namespace.put("key", bytes(1 << 20))])
 
     assert loop.run_until_complete(run_client()) == 1
+
+
+def test_event_loop_steps_far_below_half_the_ttl_cost_no_grant(loop):
+    loop.responds_immediately = True
+
+    async def run_client():
+        async with start_group() as (namespace, _):
+            losses = await record_losses(namespace)
+            for _ in range(60):
+                loop.block(1)
+                await asyncio.sleep(0)
+            return list(losses)
+
+    assert loop.run_until_complete(run_client()) == []
 
 
 def test_large_get_succeeds_on_a_slow_link_after_its_member_was_silent(loop):
