@@ -157,6 +157,26 @@ class RenewalTest extends ScriptedTest {
         b.take(RENEW_SESSIONS);
     }
 
+    @Test
+    void refusedHedgeIsRepeatedWithoutAStandbyWhileTheSlowMemberAnswersOtherCalls() {
+        cluster.renewsSessions = false;
+        cluster.openSession(namespace, TTL_MILLIS);
+        loop.advanceMillis(INTERVAL_MILLIS);
+        a.take(RENEW_SESSIONS);
+
+        for (int hedgeCount = 0; hedgeCount < 3; hedgeCount++) {
+            for (int millis = 0; millis < HEDGE_MILLIS; millis += 100) {
+                var unused = namespace.getAsync("key");
+                a.take(RANGE).respond(createRange(1, false));
+                loop.advanceMillis(100);
+            }
+            List<Exchange> hedges = new ArrayList<>(b.takeAll(RENEW_SESSIONS));
+            hedges.addAll(c.takeAll(RENEW_SESSIONS));
+            assertThat(hedges).isNotEmpty();
+            hedges.forEach(hedge -> hedge.reject(FailureCode.NOT_PRIMARY));
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"OVERLOADED", "UNAVAILABLE"})
     void retryDelayDoesNotApplyToARenewal(FailureCode code) {

@@ -87,6 +87,7 @@ class PrimaryPlacementTest {
         transfers.clear();
         cluster.runFor(ofSeconds(60));
         assertThat(transfers).extracting(Transfer::destination).doesNotContain(node.name);
+        assertThat(listLedGroups(cluster, node)).isEmpty();
         Impairment.LATE_LOOPS.setActive(node, false);
         cluster.runFor(PROBATION);
         cluster.runUntilStable(ofMinutes(2));

@@ -93,8 +93,10 @@ class DetectionTest extends ScriptedFailureTest {
     void falseSuspicionLengthensTheNextDeadlineOfThatNode() {
         startCluster();
         writeFor(2_000);
+        int countBeforePause = countViewChanges();
         cluster.getNode(primary).pause(150);
         writeFor(1_000);
+        assertThat(countViewChanges()).isGreaterThan(countBeforePause);
         cluster.run(primary, Requests.transferPrimary(ScriptedClient.NAMESPACE, primary));
         writeFor(1_000);
         int initialCount = countViewChanges();

@@ -80,7 +80,7 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     void finishedClientsLeaveTheWholeRateToAnother() {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
-        List<CompletableFuture<Long>> puts = startJobs();
+        List<CompletableFuture<Long>> puts = startJobs(connectJobs());
         client.await(
                 CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new)).exceptionally(_ -> null));
 
@@ -91,11 +91,28 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
     }
 
     @Test
+    void clientsThatCloseWithWaitingWritesStarveNoOtherClient() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
+        List<ScriptedClient> jobs = connectJobs();
+        startJobs(jobs);
+        cluster.runForMillis(JOB_SECONDS * 1000L);
+        jobs.forEach(job -> {
+            var _ = job.client.closeAsync();
+        });
+
+        ClosedLoop load = new ClosedLoop(4, () -> client.namespace.putAsync("key", ""));
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat(load.getSuccessCount()).isGreaterThan(DURATION_SECONDS * LOW_RATE * 9 / 10);
+    }
+
+    @Test
     void newClientsThatDeleteKeysObeyTheWriteRate() {
         startCluster();
         configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(LOW_RATE));
 
-        List<CompletableFuture<Long>> puts = startJobs();
+        List<CompletableFuture<Long>> puts = startJobs(connectJobs());
         cluster.runForMillis(JOB_SECONDS * 1000L);
 
         assertThat(puts)
@@ -123,11 +140,16 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
         assertThat(lightLoad.getSuccessCount() / DURATION_SECONDS).isGreaterThan(RATE * 3 / 10);
     }
 
-    /** New clients each send puts and then a deletion. Returns the puts. */
-    private List<CompletableFuture<Long>> startJobs() {
+    private List<ScriptedClient> connectJobs() {
+        return IntStream.range(0, 20)
+                .mapToObj(index -> new ScriptedClient(cluster, "job" + index))
+                .toList();
+    }
+
+    /** Each of {@code jobs} sends puts and then a deletion. Returns the puts. */
+    private static List<CompletableFuture<Long>> startJobs(List<ScriptedClient> jobs) {
         List<CompletableFuture<Long>> puts = new ArrayList<>();
-        for (int jobIndex = 0; jobIndex < 20; jobIndex++) {
-            ScriptedClient job = new ScriptedClient(cluster, "job" + jobIndex);
+        for (ScriptedClient job : jobs) {
             for (int putIndex = 0; putIndex < 15; putIndex++) {
                 puts.add(job.namespace.putAsync("job", ""));
             }
