@@ -65,6 +65,7 @@ public final class RequestScheduler {
     private long startCpuNanos;
     private long startIteration;
     private long dispatchedWeight;
+    private boolean isPeriodSaturated;
 
     public RequestScheduler(Loop loop) {
         this.loop = loop;
@@ -122,7 +123,13 @@ public final class RequestScheduler {
 
     /** Returns true if more requests arrive than the loop can read in time. Only refusals then shorten the wait of renewals. */
     boolean isReadingLate() {
-        return saturatedNanos >= MIN_SATURATED_NANOS && loop.getUnreadNanos() > MAX_UNREAD_NANOS;
+        if (loop.getUnreadNanos() <= MAX_UNREAD_NANOS) {
+            return false;
+        }
+        // The first period of an overload can last for seconds. Its CPU time tells it from a pause of the process.
+        isPeriodSaturated =
+                isPeriodSaturated || saturatedNanos + loop.getCpuNanos() - startCpuNanos >= MIN_SATURATED_NANOS;
+        return isPeriodSaturated;
     }
 
     private double getNanosPerWeight() {
@@ -188,6 +195,7 @@ public final class RequestScheduler {
         startCpuNanos = cpuNanos;
         startIteration = loop.getIterationNumber();
         dispatchedWeight = 0;
+        isPeriodSaturated = false;
     }
 
     /**

@@ -258,6 +258,17 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
+    void firstPeriodOfAnOverloadRefusesRequestsUnlessTheProcessWasPaused() {
+        addRequests(first, 10_000, 1, 0);
+        loop.unreadNanos = 2 * RequestScheduler.MAX_UNREAD_NANOS;
+        addRequests(first, 1, 1, 0);
+        loop.cpuNanos += loop.unreadNanos;
+        addRequests(first, 1, 1, 0);
+
+        assertThat(first.responses).map(Response::getId).containsExactly(10_002L);
+    }
+
+    @Test
     void periodLastsUntilTheSocketsThatWereReadableAtItsStartAreRead() {
         addRequests(first, 10_000, 1, 0);
         loop.nowMillis += 30;
