@@ -346,6 +346,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Memory, disks and overload
 
+- [Writes that filled the links between nodes starved all other calls](writes-fill-peer-links.md)
+- [New clients exceeded the write rate](new-clients-exceed-write-rate.md)
+- [A burst of long entries or grant streams ran in one task](bursts-of-long-steps.md)
 - [A nearly full node began its checkpoints late](full-node-checkpoints-late.md)
 - [After a pause, busy nodes kept losing grants](regrant-loop.md)
 - [Balancing after a scale-out cost live workers their grants](scale-out-costs-grants.md)

@@ -37,6 +37,8 @@ Each row adds to the previous one, and has two seeds unless it says otherwise. T
 | **`ReadQueue`** in place of that flush | 27,000 | 3,583; 3,471 | 0; 0 |
 | The rules for fairness below. Twelve seeds. | 32,400 | 2,909-3,398 | 1 to 7 in four seeds |
 | Refusals while the loop reads late; a delay of at least a third of its bound. Twelve seeds. | 32,400 | 2,943-3,419 | 2 in one seed |
+| The same already in the first period, and a client that sends less to a silent group | 81,000 | 2,973; 2,852 | 0; 0 |
+| The same | 162,000 | 2,933; 2,847 | 3; 1 |
 
 With a growing delay, the first second drove it to 2 s for every client, and the nodes then idled. Hence the random part.
 
@@ -58,9 +60,24 @@ The mean is 35, so the shares remain unequal. Waits of 333 or 450 ms and turns o
 Three nodes share one core and run only the first compiler. Each client has a session with a TTL of 2 s and one shard, and calls with a timeout of 1 s, of which 30% are puts. The rate rises in steps, falls, and jumps to the last figure for 17 s.
 These are single runs on a machine with a load average of 50 to 120, and they differ widely. The later builds also have the new client and links.
 
-RESULTS
+| Clients; value | Build | Best goodput of the steps | Offered | Goodput | Lost grants, in all steps | Longest time without a client's success |
+|---|---|---|---|---|---|---|
+| 30; 24 KB | Before | 6,900 | 89,000 | 7,600 | 8 | 1.9 s |
+| | With `ReadQueue` and the rules for fairness | 7,700 | 90,000 | 14,700 | 0 | 0.8 s |
+| 2,100; 1 KB | Before | 3,500 | 120,000 | 2,500 | 12,600 | 15 s |
+| | Without `ReadQueue` | 6,600 | 50,000 | 4,500 | 4,800 | 15 s |
+| | With `ReadQueue` and the new client | 9,100 | 60,000 | 16,800 | 0 | 8.3 s |
+| | With the rules for fairness | 11,300 | 121,000 | 7,600 | 12 | 6.5 s |
+| | With refusals while the loop reads late | 14,600 | 119,000 | 0 | 2,100 | 23 s |
+| | **Also in the first period**, and the client's last change | 14,400; 12,500 | 120,000 | 26,100; 13,600 | 0; 0 | 3.0; 6.4 s |
+| 2,100; 6 KB | With the rules for fairness | 6,200 | 72,000 | 3,800 | 2,100 | 17 s |
+| | **The last build** | 5,100 | 71,000 | 8,700 | 178 | 9.6 s |
 
-**What stands in the way.** A refusal costs about half as much as an answer, and a client without any response still sends 32 calls per timeout. With thousands of clients that can exceed what a node can read. Its sockets then back up for seconds,
-and the renewals in them too. A node cannot reorder one socket; the client would have to shrink its window when calls time out, or renew on another connection. `ClusterOverloadTest.suddenOverloadBeyondWhatTheNodesCanReadCostsNoGrant` is an expected failure.
+In the last build, latency was normal 5 s after the load. Its goodput is uneven at moderate overloads: 1,800 of 7,400 in one step, and 2,200 of 11,400 with 169 of the lost grants in another. Such dips coincide with passes over the sockets of
+half a second, each of which dispatches only 128 requests; what starts them is not known. In the run without any goodput, the first period presumably lasted for seconds, and only its end counted as saturation.
+An early run with TLS and 6 KB lost every grant and had not recovered 8 s after the load, with 200 new connections a second. It was not repeated. At 170,000 offered, the generators saturated and lost grants themselves.
+
+**What stands in the way.** A refusal costs about half as much as an answer, and in the runs that collapsed, a client without any response still sent about 30 calls a second. With thousands of clients that can exceed what a node can read. Its sockets then back up for seconds,
+and the renewals in them too. A node cannot reorder one socket; the client would have to shrink its window when calls time out, or renew on another connection.
 
 **Costs.** A loop reads its CPU clock once per period, which was 1.2% of a lightly loaded node's CPU time. A burst on an idle loop starts with 128 requests per 5 ms. With NIO, as on macOS, reading is not sliced.

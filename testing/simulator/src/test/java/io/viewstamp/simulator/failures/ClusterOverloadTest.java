@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.runtime.CpuCosts;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,9 +35,7 @@ class ClusterOverloadTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "reading the first second of calls takes several seconds, and renewals wait behind them in their sockets")
-    void suddenOverloadBeyondWhatTheNodesCanReadCostsNoGrant() {
+    void suddenOverloadThatTheNodesCannotEvenReadCostsNoGrant() {
         startCluster();
         runOverload(25 * CAPACITY_PER_CLIENT);
     }
