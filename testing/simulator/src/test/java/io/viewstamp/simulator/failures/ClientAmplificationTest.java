@@ -7,6 +7,7 @@ import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.CpuCosts;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,11 +37,11 @@ class ClientAmplificationTest extends ScriptedFailureTest {
         cluster.runForMillis(2_000);
     }
 
-    private void startSlowCluster(int workerCount) {
+    private void startSlowCluster(int workerCount, int cpuCostFactor) {
         startCluster();
         startWorkers(workerCount);
         cluster.getNodeNames()
-                .forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(CPU_COST_FACTOR)));
+                .forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(cpuCostFactor)));
     }
 
     private long sumCounts(ClientCounter counter) {
@@ -65,7 +66,7 @@ class ClientAmplificationTest extends ScriptedFailureTest {
     @ParameterizedTest
     @CsvSource({"4, 5000", "300, 10", "300, 50"})
     void closedLoopsOfWritesCauseFewRepetitionsAndStarveNoClient(int workerCount, int concurrency) {
-        startSlowCluster(workerCount);
+        startSlowCluster(workerCount, CPU_COST_FACTOR);
         List<ClosedLoop> loops = workers.stream()
                 .map(worker -> new ClosedLoop(concurrency, () -> worker.namespace.putAsync("key", "value")))
                 .toList();
@@ -82,18 +83,30 @@ class ClientAmplificationTest extends ScriptedFailureTest {
     @ParameterizedTest
     @CsvSource({"4, 12", "300, 2", "300, 12"})
     void openLoadBeyondTheCapacityIsShedWithoutRepetitions(int workerCount, int loadFactor) {
-        startSlowCluster(workerCount);
+        startSlowCluster(workerCount, CPU_COST_FACTOR);
+        checkOpenLoad(CAPACITY_PER_SECOND, loadFactor);
+    }
+
+    /** These nodes answer about 430 of 500 calls per second. */
+    @Test
+    @ExpectedFailure("with 30,000 clients per core, a refusal costs as much as a result, and refusals displace results")
+    void openLoadOfTensOfThousandsOfClientsPerCoreCostsNoGrantOrGoodput() {
+        startSlowCluster(300, 100);
+        checkOpenLoad(400, 18);
+    }
+
+    private void checkOpenLoad(int capacityPerSecond, int loadFactor) {
         OpenLoopLoad overload =
-                new OpenLoopLoad(cluster.scheduler, workers, NAMESPACE, loadFactor * CAPACITY_PER_SECOND, 10);
+                new OpenLoopLoad(cluster.scheduler, workers, NAMESPACE, loadFactor * capacityPerSecond, 10);
 
         double amplification = measureAmplification(10_000);
         cluster.runForMillis(4_000);
-        OpenLoopLoad laterLoad = new OpenLoopLoad(cluster.scheduler, workers, NAMESPACE, CAPACITY_PER_SECOND / 4, 1);
+        OpenLoopLoad laterLoad = new OpenLoopLoad(cluster.scheduler, workers, NAMESPACE, capacityPerSecond / 4, 1);
         cluster.runForMillis(2_000);
 
         assertThat(amplification).as("attempts per call").isLessThan(1.2);
         assertThat(countLostGrants()).as("lost grants").isZero();
-        assertThat(overload.getGoodput()).as("goodput").isGreaterThan(CAPACITY_PER_SECOND * 8 / 10);
+        assertThat(overload.getGoodput()).as("goodput").isGreaterThan(capacityPerSecond * 8 / 10);
         assertThat(laterLoad.getSuccessRatio()).as("later success ratio").isOne();
     }
 
