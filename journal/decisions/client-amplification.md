@@ -66,4 +66,5 @@ The runs killed different nodes. Spreading stays.
 - `HandshakeBackoff`, `SlowMemberTimer`, `StandbyConnection` and the connection's `SendScheduler` each answer a measured failure, and no simpler rule covered it.
 - Each grant stream is reopened after 60 s without a message, and each standby connection is checked every 45 s. In the full `fleet` that is under 1% of the packets.
 - **A node that is 100 times slower still collapses under 300 clients.** That equals 30,000 clients per core, whose renewals alone take over 40% of it. A refusal costs as much as a result, and goodput fell to between 0 and 120 of about 600 calls a second.
-  Grants were lost in those runs, which preceded the trial call and the nodes' sliced reads.
+  Grants were lost in those runs, which preceded the trial call and the nodes' sliced reads. With both, two seeds answered about 430 of 500 calls a second, 215 of 1,200 and 180 of 7,200,
+  and the last load cost 6 and 9 of 300 grants. `ClientAmplificationTest` has that load as an expected failure.

@@ -149,6 +149,15 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
+    void callerWithFewRequestsPassesTheBacklogOfAnotherInTheNextPeriod() {
+        addRequests(first, 5000, 1, 0);
+        addRequests(second, RequestQueue.TURN_WEIGHT, 1, 0);
+
+        assertThat(runPeriod(TARGET_NANOS)).isEqualTo(MIN_BUDGET_WEIGHT);
+        assertThat(sumDispatchedWeight(second)).isEqualTo(RequestQueue.TURN_WEIGHT);
+    }
+
+    @Test
     void callersTakeTurnsAlthoughTheDispatcherInterruptsEachTurn() {
         capacity = 0;
         addRequests(first, 1000, 1, 0);

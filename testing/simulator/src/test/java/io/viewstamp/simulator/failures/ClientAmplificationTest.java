@@ -40,8 +40,7 @@ class ClientAmplificationTest extends ScriptedFailureTest {
     private void startSlowCluster(int workerCount, int cpuCostFactor) {
         startCluster();
         startWorkers(workerCount);
-        cluster.getNodeNames()
-                .forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(cpuCostFactor)));
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(cpuCostFactor)));
     }
 
     private long sumCounts(ClientCounter counter) {
