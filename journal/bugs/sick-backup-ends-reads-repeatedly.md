@@ -9,4 +9,4 @@ That hit the client's one probing call at its longest backoff. A first guess, th
 
 **Cost.** None.
 
-**Test.** That test, with seeds 2 and 8. Seed 18 of 30 still fails another of its checks: one client stays with the sick backup for 7 s after the verdict. That has not been traced.
+**Test.** That test, with seeds 2 and 8. Seed 18 of 30 still failed another of its checks: over 1% of the reads are slow after the verdict. [Its cause](shared-reads-rely-on-sick-backup.md) was another.

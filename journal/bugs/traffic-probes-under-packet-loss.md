@@ -14,4 +14,6 @@
 That node queues packets for up to 100 ms and then drops them. A view change follows when the verdicts of both backups overlap. `FailureDetector.computeToleratedStall` ignores the suspect's own delays on purpose, so that a starved
 primary cannot raise its own timeout. Here those delays are about 100 ms, and a view change only moves the load to the next node.
 
-**A failed attempt.** Tolerating twice the suspect's recent delay, less the delay that it reports itself, lowered the failures from 6 to 3 of 96 runs. That is within chance, and it would slow the detection after each short partition. It is not in the code.
+**A failed attempt.** Tolerating twice the suspect's recent delay, less the delay that it reports itself, lowered the failures from 6 to 3 of 96 runs. That is within chance, and it would slow the detection after each short partition. It was left out then.
+
+**Later.** [A similar rule](../decisions/failure-detector.md#slow-is-not-dead) is now in the code, and 1 of 48 seeds has a view change. In the traced seeds the first silence comes within 0.2 s of the onset, so at most one late heartbeat precedes it.

@@ -33,3 +33,29 @@ stall reports and only 1,023 were heartbeat timeouts. Each moved a node's primar
 log did not separate disk stalls from loop stalls; I/O pressure was low shortly afterwards, so the loops are the likely source. A
 loop now counts as stalled only while it also starts no task and reads no frame (`StallMeter`), and the log names which of the two
 stalled. `scenarios.md` has the runs.
+
+## Slow is not dead
+
+**Problem.** A retransmission takes 200 ms, and a probe's deadline was 37 ms. It followed the delays of *other* nodes only, so that a starved primary could not raise its own timeout. With all primaries
+on one node there was no other reference, and [packet loss changed views](../bugs/packet-loss-changes-views.md) again and again. Two exceptions had grown around that rule: a sum of successive stalls, and a timeout of 1 s that the health model granted to overloaded peers.
+
+**Choice.** A starved node [reports itself](node-health.md#the-whole-process), so the suspect's own delays may count. Both exceptions are deleted.
+
+- A probe waits twice the suspect's recent peak delay, less this node's own pauses. Delays above 350 ms are not learned: with them, a primary that paused for 1 s every 5 s cost its clients 500-1,000 ms each time, instead of 90-150.
+- The replicas' traffic postpones the heartbeat timeout, by up to 3 s.
+- A quorum of suspicions needs another member's from the last 60 ms. No message withdraws a suspicion, so two backups that missed the primary 400 ms apart had changed the view. A member that still suspects answers the other's suspicion, so this costs at most one hop and no new message.
+
+`PacketLossTest`, new views of two groups in 60 s at 10% loss. Each row includes the earlier ones; the first row's three changes were not measured apart.
+
+| Variant | Seeds | Views | `OverloadTest` with an exhausted packet rate: seeds with a view change |
+|---|---|---|---|
+| Before | 12 | 7-18 | About 5% |
+| Traffic as a heartbeat, current suspicions, and a deadline of twice the last false suspicion | 12 | 1-8 | |
+| Without the sum of stalls, which lossy links reached too | 12 | 0-4 | 3 of 48 |
+| Not kept: 400 ms for a peer whose event rate surges | | | 3 of 48 |
+| **Every delay of the suspect in place of its false suspicions** | 24 | 0-1 | 1 of 48 |
+
+**Wrong guesses.** I expected the surge to precede the delay; the reported rate had hardly risen when the queue was already full. One late heartbeat did precede it. And learning only from false suspicions,
+which seemed the cheapest for failover, needs one of them after each decay.
+
+**A lost probe.** Traffic that was sent before a pause could arrive after the probe, cancel it, and leave the link counted as idle, so that only the heartbeat timeout remained. An unanswered probe is now repeated at the next gap.

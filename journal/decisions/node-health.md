@@ -97,9 +97,31 @@ Verdicts were derived from all complaints ten times a second, which took 27% of 
 **Clients.** A starved loop cannot redirect in time, so the flag in the route that the options above reject was added after all: `sick_nodes`, in the notices of the other members. Capping a client's timeouts instead would multiply its
 duplicates in an overload, and comparing two members needs samples from an idle standby connection.
 
-## Limits
+## The whole process
 
-- A slow CPU that is fully used, as after thermal throttling, counts as overload and not as sickness.
+The rule above found a [starved node beside cold peers](../bugs/starved-node-after-restart.md) only after a second, since it had to be three times as late as they were. It also missed a node with a third of its CPU time.
+One quantity replaces its four thresholds. A *deficit* grows while the loops are late and the process gets under half of the CPU time that the loops usually use, and falls otherwise. At 160 ms the node is starved, unless half of its peers have a deficit too.
+The collector and the compilers belong to the process, so they no longer look like starvation.
+
+| Variant | `StarvedNodeTest` with 2 ms in 62: seeds that lose a grant | Elsewhere |
+|---|---|---|
+| The earlier rule, with the probes' sum of stalls | 2 of 25 | With a third of the CPU time, five runs in six lost grants |
+| A deficit of 200 ms per loop, with a credit for other threads | 2 of 10, 5 of 20 | The starved control loop misses samples, and each counted for at most 75 ms |
+| 160 ms, longer samples, and full growth below a quarter | 4 of 30; 0 of 30 once Java renewed at a fixed rate | **30 machines: 5 reports while clients connected, and 12 nodes within 2 s when the load stopped** |
+| **The same for the whole process** | 1 of 20 | With a third of the CPU time, none of 16 runs lost a grant |
+
+On those machines a loop waits for a core as long as it runs, and the process's CPU time rose in most of these reports. Each moved 345 mostly idle primaries, whose gossip gave the other control loops long tasks. Those presumably counted as pauses, and spread the reports.
+Idle groups now wait 3 s for a starved node. The seeds that still lose a grant were traced to view changes of 0.5 s on saturated survivors, whose simulated CPU is 100 times too slow.
+
+**Saturation** is the opposite finding: the usual CPU time, and none to spare. It excuses a node's response delays, because bounded iterations keep a loop prompt while its queues grow, and it keeps optional moves away.
+
+**Equal losses.** A busy connection meets more losses than an idle one, so at 10% loss the primary was sick in 6 of 6 seeds, even when compared with the peak of the others' averages. The reference is now the peak of their samples, and all peers are probed
+ten times a second before a complaint. No seed of 24 then had a verdict. The cost: after a stall of the observer, or on a jittery network, a verdict needs longer or a larger delay.
+
+**Idle groups** keep a sick primary until their next message, or until the replacement timeout. A verdict had moved 390 primaries, and the balancer moved them back.
+
+
+- A slow CPU that is fully used, as after thermal throttling, counts as overload and not as sickness. It gives away primaries only if its request rate is above the mean.
 - A load that rises slowly to saturation without using a core can cause a verdict. The successor must not be on probation, so the primary moves at most once to each member per probation.
 - While many nodes are on probation, a node that stays slow keeps its primaries, unless it is starved.
 - One stall of a successor no longer makes a view change skip it. The old mechanism did that for 5 s.

@@ -50,7 +50,7 @@ With five primaries per node the hottest group dominates, and the gain is small;
   The test's bound was first raised to 1.3 for all cases. It is now 1.3 for that one, which is a miss, and 1.25 for the others.
 - A search that found nothing slept for 30 s or until gossip changed, and so missed the end of an impairment.
 
-**Limit.** An exchange needs a group with under 0.5% of the busy node's rate, since that node could otherwise return the same group.
+**A limit that [has since been removed](#real-load-and-overloads).** An exchange needed a group with under 0.5% of the busy node's rate, since that node could otherwise return the same group.
 Three real nodes with 11 busy namespaces had none on a node that could spare one, and stayed at 2.0 times the mean after a restart.
 
 ## Successors
@@ -66,3 +66,25 @@ The order in which groups are created already spreads the successors. With 300 g
 
 No mechanism was added. **Limit:** two hot groups of one node can have the same successor, and balancing waits until the failed node
 has returned or is replaced.
+
+## Real load, and overloads
+
+**Problem.** On 30 machines, nodes received 11,000 to 30,000 requests a second. Three nodes could stay at 1.6 times the mean. After a zone's return its nodes got only idle primaries, and the others stayed overloaded for over a minute.
+All figures below are from `PrimaryPlacementTest`, and each row includes the earlier ones.
+
+| Change | Effect |
+|---|---|
+| An exchange needs a gain, instead of a nearly idle group | 3 nodes, 24 seeds: at most 1.20 times the mean, instead of 1.6. But 60 nodes made 58 transfers for no gain. |
+| The successor publishes the rate of its own clients, which counts at every backup | Not measured by itself. With eight spread namespaces, 12 nodes go from 1.42-1.75 to 1.12-1.14. |
+| A node below the rate of the hottest group is not busy | 18 nodes: 12 transfers instead of 32 |
+| No search for 3 s after the mean rate has changed by a quarter | 18 nodes: none. 12 nodes: 21-41 transfers instead of 58-90. The first published rates had looked like an imbalance. |
+| Only 10 s of saturation let a node disregard the counts | Brief saturations of random nodes: no transfer in 90 s, instead of 77-100 |
+| An underloaded node gets busy groups first; idle groups bypass the pacer | 40 s after a zone's return: 2.07 times the mean instead of 2.15 |
+| A node that has run for a minute is paced by the mean rate, not by its own | 1.14, after about 25 s |
+| The least share of a group falls from 1% to 0.5% | 6 nodes: 1.22 instead of 1.22-1.25, for 46-56 transfers instead of 24-35 |
+
+**What failed.** My first rule let any saturated node disregard the counts. Saturation comes and goes on shared cores, and the counts then brought each group back: one went round three nodes in 5 s.
+And "no optional move in an overload" kept the overload alive when a third of the nodes were empty. Transfers to underloaded nodes are now exempt.
+
+**Not built.** Replicas are still placed by number and size: a node can give away all its primaries, and a transfer copies nothing. A backup's cost of replication is not counted.
+**Limit.** A node that stays saturated at the mean request rate gives nothing away. One that is saturated only with its full count can alternate between relief and the counts, at most every 15 s.
