@@ -197,3 +197,22 @@ The time is spread over cache misses, so only a model that the backups keep curr
 [The final runs](../../docs/reference/performance.md#failover-and-restart) have the later bounds on iterations and delayed flushes, and a warm-up of 21 s instead of 33. The kill gave 99-132 ms instead of 78-110, and namespaces with only a backup 44-118 ms instead of 31-71.
 0.3.0 was also slower in them, with 168-298 ms after a kill instead of 124-227. Its median was 2.0 times this version's, against 1.6 before, so they show no cost of those changes.
 The earlier standby connection did not bring the partition below 200 ms.
+
+## With bounded iterations and paced loops
+
+Alternating on an idle VM, three runs each. The first run of 8a19ea18 had 0.4 to 0.7 stolen cores. No kill cost a grant or failed an operation.
+
+```sh
+bin/viewstamp-test bench forlane-third --warm-up 25s --duration 3s --outage 5s --recovery 6s --stages --faults kill,pause
+```
+
+| | 8a19ea18 | 583f2104 |
+|---|---|---|
+| Kill, p99 (ms) | 266, 110, 312 | 123, 152, 167 |
+| Pause, p99 (ms) | 329, 128, 135 | 120, 133, 237 |
+| Backup only: kill (ms) | 210, 69, 221 | 70, 79, 74 |
+| Steady read p50 (ms) | 1.1, 0.8, 0.9 | 3.1, 3.2, 3.0 |
+| Server cores | 12.5, 12.4, 12.3 | 8.0, 8.2, 7.6 |
+
+**The kill misses its target of 100 ms in every run, and the pause its 150 ms in one.** After the kill, the slowest operations spent 38-49 ms in detection, 29-106 in the view change, 45-55 in the new primary's late loop, and 12-35 in late generators.
+The probes fired after 58-102 ms of silence, so detection is at its floor or within twice the collector's pauses. What stands in the way is the survivors' backlog in the first 200 ms. It was not profiled again.

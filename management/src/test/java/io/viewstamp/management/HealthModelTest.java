@@ -210,6 +210,15 @@ class HealthModelTest {
     }
 
     @Test
+    void nodeThatSharesACoreDoesNotFailWithAThirdOfItsUsualShare() {
+        startBusyCluster(0.2);
+        cluster.getNode(1).cpuShare = 0.07;
+        cluster.getNode(1).loopDelayNanos = ofMillis(300).toNanos();
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.unreachableVerdictCount == 0);
+    }
+
+    @Test
     void saturatedNodeWithShortIterationsAndLongQueuesIsNotSick() {
         startBusyCluster(0.4);
         cluster.getNode(1).cpuShare = 0.55;

@@ -34,6 +34,7 @@ final class LoadMonitor {
     /** A late process with a smaller share of a core is not late because of its load, and its deficit grows more slowly. */
     private static final double MIN_BUSY_CPU_SHARE = 0.25;
 
+    private static final int SHARED_CORE_DIVISOR = 6;
     private static final double SATURATED_CPU_SHARE = 0.9;
 
     /** A node may have this many times less load than its median peer. */
@@ -159,11 +160,17 @@ final class LoadMonitor {
      */
     private long computeDeficitChangeNanos(double processShare, long elapsedNanos) {
         double scale = Math.max(MIN_BUSY_CPU_SHARE, getReferenceShare());
-        double shareShortage = Math.min(1, 4 * (getReferenceShare() / 2 - processShare) / scale);
+        double shareShortage = Math.min(1, 4 * (getShortageLimit() - processShare) / scale);
         double runningFraction = Math.max(1 - (double) pauseNanos / (double) elapsedNanos, processShare / scale);
         return (long) Math.max(
                 shareShortage * (double) Math.min(elapsedNanos, MAX_PAUSE_NANOS + deficitNanos),
                 (1 - 2 * runningFraction) * (double) Math.min(elapsedNanos, MAX_PAUSE_NANOS));
+    }
+
+    /** Where several nodes share a core, the share of each varies more. */
+    private double getShortageLimit() {
+        double referenceShare = getReferenceShare();
+        return referenceShare < MIN_BUSY_CPU_SHARE ? referenceShare / SHARED_CORE_DIVISOR : referenceShare / 2;
     }
 
     /** The peers' share covers a node that was already starved when its load arrived. */
