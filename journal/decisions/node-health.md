@@ -101,7 +101,7 @@ duplicates in an overload, and comparing two members needs samples from an idle 
 
 The rule above found a [starved node beside cold peers](../bugs/starved-node-after-restart.md) only after a second, since it had to be three times as late as they were. It also missed a node with a third of its CPU time.
 One quantity replaces its four thresholds. A *deficit* grows while the loops are late and the process gets under half of the CPU time that the loops usually use, and falls otherwise. At 160 ms the node is starved, unless half of its peers have a deficit too.
-Below a quarter of a core, the limit stays at a sixth. The collector and the compilers belong to the process, so they no longer look like starvation.
+From a delay of 150 ms on, the reference is at least the median peer's share: a lightly loaded node that kept half of its own had fallen 2 s behind. Below a quarter of a core, the limit stays at a sixth. The collector and the compilers belong to the process, so they no longer look like starvation.
 
 | Variant | `StarvedNodeTest` with 2 ms in 62: seeds that lose a grant | Elsewhere |
 |---|---|---|

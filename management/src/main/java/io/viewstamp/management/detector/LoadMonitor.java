@@ -37,8 +37,8 @@ final class LoadMonitor {
     private static final int SHARED_CORE_DIVISOR = 6;
     private static final double SATURATED_CPU_SHARE = 0.9;
 
-    /** A node may have this many times less load than its median peer. */
-    private static final int PEER_SHARE_DIVISOR = 3;
+    /** A loop that is this late needs as much CPU time as those of its peers, whatever it used before. */
+    private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(150);
 
     private static final long SMOOTHING_NANOS = MILLISECONDS.toNanos(400);
     private static final long PROMPT_SMOOTHING_NANOS = SECONDS.toNanos(3);
@@ -69,6 +69,7 @@ final class LoadMonitor {
     private long lastProcessCpuNanos;
     private double processCpuShare;
     private double lateFraction;
+    private boolean hasBacklog;
 
     /** The sum over the loops, mostly from the samples in which they were prompt. */
     private double usualLoopShare;
@@ -143,6 +144,7 @@ final class LoadMonitor {
         double processShare =
                 Math.max(loopShare, (double) (processCpuNanos - lastProcessCpuNanos) / (double) elapsedNanos);
         lastProcessCpuNanos = processCpuNanos;
+        hasBacklog = delayNanos >= BACKLOG_NANOS;
         boolean isLate = Math.max(delayNanos, pauseNanos) >= LATE_NANOS;
         long changeNanos = isLate ? computeDeficitChangeNanos(processShare, elapsedNanos) : -elapsedNanos;
         deficitNanos = Math.clamp(deficitNanos + changeNanos, 0, 2 * STARVED_DEFICIT_NANOS);
@@ -175,7 +177,7 @@ final class LoadMonitor {
 
     /** The peers' share covers a node that was already starved when its load arrived. */
     private double getReferenceShare() {
-        return Math.max(usualLoopShare, peerCpuShare * loops.size() / PEER_SHARE_DIVISOR);
+        return hasBacklog ? Math.max(usualLoopShare, peerCpuShare * loops.size()) : usualLoopShare;
     }
 
     private LoopLoad describeLoad(long nowNanos) {
