@@ -40,6 +40,8 @@ type Renewer struct {
 	// nil once the latest renewal is acknowledged.
 	current  *renewal
 	attempts []*renewalAttempt
+	// Due times increase strictly, because they also order the renewals.
+	lastDueTime time.Duration
 	// The due time of the oldest renewal that follows the last acknowledged one.
 	unacknowledgedSince time.Duration
 	roundTripTime       time.Duration
@@ -52,7 +54,7 @@ type Renewer struct {
 func (c *Channel) NewRenewer(group *Group, ttl time.Duration) *Renewer {
 	c.pool.mutex.Lock()
 	defer c.pool.unlock()
-	r := &Renewer{channel: c, group: group, ttl: ttl, unacknowledgedSince: never}
+	r := &Renewer{channel: c, group: group, ttl: ttl, lastDueTime: -never, unacknowledgedSince: never}
 	r.timer = time.AfterFunc(never, func() {
 		c.pool.mutex.Lock()
 		defer c.pool.unlock()
@@ -67,10 +69,10 @@ func (c *Channel) NewRenewer(group *Group, ttl time.Duration) *Renewer {
 func (r *Renewer) StartRenewal(request *wire.RenewSessionsRequest, lateness time.Duration, onResponse func(*wire.RenewSessionsResponse)) {
 	r.channel.pool.mutex.Lock()
 	defer r.channel.pool.unlock()
-	dueTime := getTime() - lateness
+	// The two clocks of the caller's lateness and of getTime can differ by a suspension.
+	dueTime := max(getTime()-lateness, r.lastDueTime+1)
+	r.lastDueTime = dueTime
 	if r.current != nil {
-		// The two clocks of the caller's lateness and of getTime can differ by a suspension.
-		dueTime = max(dueTime, r.current.dueTime+1)
 		r.current.nextDueTime = dueTime
 	}
 	r.current = &renewal{request: request, onResponse: onResponse, dueTime: dueTime, nextDueTime: never}

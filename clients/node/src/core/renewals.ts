@@ -40,6 +40,8 @@ export class Renewer {
   readonly #attempts = new Set<Attempt>();
   /** Undefined once the latest renewal is acknowledged. */
   #current: Renewal | undefined;
+  /** Due times increase strictly, because they also order the renewals. */
+  #lastDueTime = -Infinity;
   /** The due time of the oldest renewal that follows the last acknowledged one. */
   #unacknowledgedSince = Infinity;
   #roundTripMs = 0;
@@ -58,7 +60,8 @@ export class Renewer {
   startRenewal(createRequest: Renewal["createRequest"], delayMs: number, onResponse: Renewal["onResponse"]): void {
     const previous = this.#current;
     // The clocks of `delayMs` and of `getTime` can differ by a suspension.
-    const dueTime = Math.max(getTime() - delayMs, (previous?.dueTime ?? -Infinity) + 1);
+    const dueTime = Math.max(getTime() - delayMs, this.#lastDueTime + 1);
+    this.#lastDueTime = dueTime;
     if (previous) previous.nextDueTime = dueTime;
     this.#current = {
       createRequest,
