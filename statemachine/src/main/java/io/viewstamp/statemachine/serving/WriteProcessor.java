@@ -142,7 +142,14 @@ final class WriteProcessor implements PrimaryInputs {
         this.renewalRecord = renewalRecord;
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions, state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
-        this.sessionTimers = new SessionTimers(state.sessions, state, context, clock, log, renewalRecord);
+        this.sessionTimers = new SessionTimers(
+                state.sessions,
+                session -> state.elections.getElections(session).size(),
+                state,
+                context,
+                clock,
+                log,
+                renewalRecord);
         this.compactor =
                 new Compactor(state.keys, pins, options, clock, log, () -> state.configuration.getHistoryMillis());
         this.resultEvictor = new ResultEvictor(context, state, clock, log);

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTimers {
     private static final int MAX_SESSIONS_PER_EXPIRY = 256;
+
+    /** An entry ends all grants of its sessions in one step. It takes no further session once it has this many. */
+    static final int MAX_ELECTIONS_PER_EXPIRY = 8192;
 
     /**
      * The most sessions with an unapplied expiry entry. Entries that commit together are applied without yielding, so
@@ -78,6 +82,7 @@ public final class SessionTimers {
 
     private final ServiceContext context;
     private final SessionTable sessions;
+    private final ToIntFunction<Session> electionCounter;
     private final ServingClock clock;
     private final LogWriter log;
     private final RenewalRecord record;
@@ -103,6 +108,7 @@ public final class SessionTimers {
 
     public SessionTimers(
             SessionTable sessions,
+            ToIntFunction<Session> electionCounter,
             FeatureLevelSource features,
             ServiceContext context,
             ServingClock clock,
@@ -111,6 +117,7 @@ public final class SessionTimers {
         this.record = record;
         this.context = context;
         this.sessions = sessions;
+        this.electionCounter = electionCounter;
         this.clock = clock;
         this.log = log;
         this.startMillis = clock.getMillis();
@@ -321,8 +328,12 @@ public final class SessionTimers {
         while (expiringCount < MAX_EXPIRING_SESSIONS && findOverdueTimer(nowMillis) != null) {
             List<Timer> batch = new ArrayList<>();
             SessionList.Builder references = SessionList.newBuilder();
-            while (batch.size() < MAX_SESSIONS_PER_EXPIRY && findOverdueTimer(nowMillis) != null) {
+            int electionCount = 0;
+            while (batch.size() < MAX_SESSIONS_PER_EXPIRY
+                    && electionCount < MAX_ELECTIONS_PER_EXPIRY
+                    && findOverdueTimer(nowMillis) != null) {
                 Timer timer = queue.remove();
+                electionCount += electionCounter.applyAsInt(timer.session);
                 batch.add(timer);
                 references.addSessions(toReference(timer.session));
             }
