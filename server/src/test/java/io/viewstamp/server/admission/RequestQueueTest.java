@@ -10,6 +10,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -146,6 +147,26 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
         capacity = Integer.MAX_VALUE;
         queue.resume();
         assertThat(List.of(first, second)).map(this::sumDispatchedWeight).containsOnly(BURST_WEIGHT / 2);
+    }
+
+    @Test
+    @ExpectedFailure("hundreds of clients with one large write each delay the small calls of their namespace")
+    void callerWithOneLargeRequestAtATimeGetsNoLargerShare() {
+        int largeWeight = 16 * RequestQueue.TURN_WEIGHT;
+        capacity = 0;
+        addRequests(first, 5000, 1, 0);
+        int addedWeight = 0;
+        while (sumDispatchedWeight(first) < 2 * largeWeight) {
+            capacity = 0;
+            if (sumDispatchedWeight(second) == addedWeight) {
+                addRequests(second, 1, largeWeight, 0);
+                addedWeight += largeWeight;
+            }
+            loop.startNextIteration();
+            capacity = 1;
+            queue.resume();
+        }
+        assertThat(sumDispatchedWeight(second)).isLessThanOrEqualTo(3 * largeWeight);
     }
 
     @Test
