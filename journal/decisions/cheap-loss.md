@@ -17,7 +17,7 @@ In 0.4.0, late renewals created work that made more renewals late. Three nodes o
 | `resign_shards` (`ShardResignations`) | Up to 1,024 shards in one entry, each fenced by its token. At most two are in flight per membership. The stream of grants says whether the group has the command. |
 | Execution | A settled shard that is resigned for its deadline gets its new token in the same entry. The planner logs nothing, and routers see one change instead of two. |
 | The bound | After 15 s of late acknowledgements the worker resigns with `RELEASE_TIMED_OUT`, and later sends `clear_stuck_member`. Nodes of every supported release know both. |
-| Planner (`MoveLimit`) | At most 1,024 releases in flight, each for at most a second. No move while the primary has a backlog and has seen a late renewal within a second. |
+| Planner (`MoveLimit`) | At most 1,024 releases in flight, each for at most a second. No move while the primary has seen a late renewal within a second, and [an event loop is saturated or late](../bugs/slow-clients-pause-moves.md). |
 | Planner (`CountBalancer`) | From 128 workers on, up to 16 shards move between the same two workers, within the receiver's share. Free shards are batched in the same way. |
 | Planner (`PlanScheduler`) | A round ends after 4 ms, and an entry has at most 1,024 decisions. |
 

@@ -126,6 +126,11 @@ public interface ServiceContext {
         return false;
     }
 
+    /** Returns true if an event loop of this node, or of a backup with renewals, has been late in about the last second. */
+    default boolean hasRecentLoopDelay() {
+        return false;
+    }
+
     /** Returns how long the group was unavailable before this primary began to serve; 0 after an ordinary view change. */
     default long getOutageNanos() {
         return 0;

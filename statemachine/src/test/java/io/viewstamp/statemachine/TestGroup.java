@@ -53,6 +53,7 @@ public final class TestGroup implements ServiceContext {
     public boolean areWritesThrottled;
     public WritePriority minWritePriority = WritePriority.BULK;
     public boolean mayRenewalsBeWaiting;
+    public boolean hasRecentLoopDelay;
     public HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
     public long groupId;
     public int supportedFeatureLevel = FeatureLevel.CURRENT;
@@ -239,6 +240,11 @@ public final class TestGroup implements ServiceContext {
     @Override
     public boolean mayRenewalsBeWaiting() {
         return mayRenewalsBeWaiting;
+    }
+
+    @Override
+    public boolean hasRecentLoopDelay() {
+        return hasRecentLoopDelay;
     }
 
     public int getUncommittedCount() {

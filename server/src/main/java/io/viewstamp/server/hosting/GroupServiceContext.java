@@ -224,4 +224,9 @@ final class GroupServiceContext implements ServiceContext {
     public boolean mayRenewalsBeWaiting() {
         return group.mayRenewalsBeWaiting();
     }
+
+    @Override
+    public boolean hasRecentLoopDelay() {
+        return group.hasRecentLoopDelay();
+    }
 }

@@ -854,6 +854,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public boolean hasRecentLoopDelay() {
+        return requests.hasRecentLoopDelay();
+    }
+
+    @Override
     public Route getRoute() {
         return context.routes().getRoute(groupId, report);
     }

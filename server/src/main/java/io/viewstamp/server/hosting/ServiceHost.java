@@ -16,6 +16,9 @@ interface ServiceHost extends ReplicaRunner {
     /** Returns true while a backlog on this node or on a backup may delay the renewals of live clients. */
     boolean mayRenewalsBeWaiting();
 
+    /** See {@link io.viewstamp.statemachine.ServiceContext#hasRecentLoopDelay}. */
+    boolean hasRecentLoopDelay();
+
     /** Unloads the state of a backup if its last entries have outgrown the node. */
     void followStateGrowth();
 }

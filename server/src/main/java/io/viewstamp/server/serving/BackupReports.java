@@ -37,6 +37,7 @@ final class BackupReports {
     private long renewingUntilNanos;
     private long nextBacklogReportNanos;
     private long backupBacklogUntilNanos;
+    private long backupLoopDelayUntilNanos;
 
     BackupReports(LongSupplier nanoClock, RenewalBacklog nodeBacklog) {
         this.nanoClock = nanoClock;
@@ -44,6 +45,7 @@ final class BackupReports {
         renewingUntilNanos = nanoClock.getAsLong();
         nextBacklogReportNanos = renewingUntilNanos;
         backupBacklogUntilNanos = renewingUntilNanos;
+        backupLoopDelayUntilNanos = renewingUntilNanos;
         viewStartNanos = renewingUntilNanos;
     }
 
@@ -76,7 +78,9 @@ final class BackupReports {
                 && hasRecentRenewals()
                 && nowNanos - nextBacklogReportNanos >= 0) {
             nextBacklogReportNanos = nowNanos + BACKLOG_INTERVAL_NANOS;
-            sender.accept(ServingMessage.newBuilder().setRenewalBacklog(true));
+            sender.accept(ServingMessage.newBuilder()
+                    .setRenewalBacklog(true)
+                    .setHasLoopDelay(nodeBacklog.hasRecentLoopDelay(nowNanos)));
         }
     }
 
@@ -90,8 +94,16 @@ final class BackupReports {
         return renewingUntilNanos - nanoClock.getAsLong() > 0;
     }
 
-    void onRenewalBacklog() {
+    void onRenewalBacklog(boolean hasLoopDelay) {
         backupBacklogUntilNanos = nanoClock.getAsLong() + BACKLOG_TIMEOUT_NANOS;
+        if (hasLoopDelay) {
+            backupLoopDelayUntilNanos = backupBacklogUntilNanos;
+        }
+    }
+
+    boolean hasRecentLoopDelay() {
+        long nowNanos = nanoClock.getAsLong();
+        return nodeBacklog.hasRecentLoopDelay(nowNanos) || backupLoopDelayUntilNanos - nowNanos > 0;
     }
 
     boolean mayRenewalsBeWaiting() {

@@ -210,7 +210,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
                         .addPage(
                                 message.getListProgress().getRevision(),
                                 message.getListProgress().getHasMore()));
-            case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
+            case RENEWAL_BACKLOG -> reports.onRenewalBacklog(message.getHasLoopDelay());
             case ADMITTED_READ_COUNT -> rateLimits.chargePeerReads(message.getAdmittedReadCount());
             case GET_BACKUP_STATE -> sharedReads.onStateRequested(sender);
             case BACKUP_STATE -> sharedReads.onBackupState(sender, message.getBackupState());
@@ -540,6 +540,11 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
     /** See {@link io.viewstamp.statemachine.ServiceContext#mayRenewalsBeWaiting}. */
     public boolean mayRenewalsBeWaiting() {
         return reports.mayRenewalsBeWaiting();
+    }
+
+    /** See {@link io.viewstamp.statemachine.ServiceContext#hasRecentLoopDelay}. */
+    public boolean hasRecentLoopDelay() {
+        return reports.hasRecentLoopDelay();
     }
 
     @Override

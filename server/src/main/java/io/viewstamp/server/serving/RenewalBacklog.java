@@ -15,17 +15,22 @@ public final class RenewalBacklog {
     /** How long expiry stays postponed after the last evidence, for the clients that are the last to return. */
     private static final long MAX_REMAINING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long RECENT_LOOP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final AtomicLong endNanos;
+    private volatile long loopDelayEndNanos;
     private volatile long lastEvidenceNanos;
 
     public RenewalBacklog(long nowNanos) {
         endNanos = new AtomicLong(nowNanos);
+        loopDelayEndNanos = nowNanos;
         lastEvidenceNanos = nowNanos;
     }
 
     /** Not cumulative, because one pause of the process delays every loop. */
     public void recordLoopDelay(long delayNanos, long nowNanos) {
         if (delayNanos >= MIN_LOOP_DELAY_NANOS) {
+            loopDelayEndNanos = nowNanos + RECENT_LOOP_DELAY_NANOS;
             lastEvidenceNanos = nowNanos;
             endNanos.updateAndGet(oldNanos ->
                     nowNanos + Math.min(Math.max(oldNanos - nowNanos, 2 * delayNanos), MAX_REMAINING_NANOS));
@@ -39,6 +44,11 @@ public final class RenewalBacklog {
             endNanos.updateAndGet(oldNanos -> nowNanos
                     + Math.min(Math.max(0, oldNanos - nowNanos) + NANOS_PER_DELAYED_CLIENT, MAX_REMAINING_NANOS));
         }
+    }
+
+    /** A client's delay can be that of its link, but a loop's delay is the node's own. */
+    boolean hasRecentLoopDelay(long nowNanos) {
+        return loopDelayEndNanos - nowNanos > 0;
     }
 
     /** Changes whenever a backlog may have begun for some member. */

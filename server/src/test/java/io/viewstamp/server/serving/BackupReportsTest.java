@@ -32,7 +32,7 @@ class BackupReportsTest {
             backup.sendBacklog(message -> {
                 messages.add(message.build());
                 if (message.hasRenewalBacklog()) {
-                    primary.onRenewalBacklog();
+                    primary.onRenewalBacklog(message.getHasLoopDelay());
                 }
             });
         }
@@ -61,6 +61,25 @@ class BackupReportsTest {
         runTicks(50, HistoryPins.NO_REVISION);
         assertThat(primary.mayRenewalsBeWaiting()).isFalse();
         assertThat(messages).hasSize(20);
+    }
+
+    @Test
+    void primaryDistinguishesABackupsLoopDelayFromItsSlowClients() {
+        for (int index = 0; index < 50; index++) {
+            backup.onRenewal(
+                    RenewSessionsRequest.newBuilder().setDelayMillis(900).build());
+        }
+        runTicks(20, HistoryPins.NO_REVISION);
+        assertThat(primary.mayRenewalsBeWaiting()).isTrue();
+        assertThat(primary.hasRecentLoopDelay()).isFalse();
+
+        backlog.recordLoopDelay(5 * TICK_NANOS, nowNanos);
+        runTicks(20, HistoryPins.NO_REVISION);
+        assertThat(primary.hasRecentLoopDelay()).isTrue();
+
+        runTicks(100, HistoryPins.NO_REVISION);
+        assertThat(primary.mayRenewalsBeWaiting()).isTrue();
+        assertThat(primary.hasRecentLoopDelay()).isFalse();
     }
 
     @Test

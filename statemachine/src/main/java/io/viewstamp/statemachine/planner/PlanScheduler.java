@@ -50,7 +50,7 @@ public final class PlanScheduler implements ShardSetObserver {
     /** Ends a round on a coarse or simulated clock too. */
     private static final int MAX_STEPS_PER_ROUND = 16;
 
-    /** A few clients on slow links can keep renewals late for ever, so a pause of moves ends after this time. */
+    /** An overload can last for ever, so a pause of moves ends after this time. */
     static final long MAX_PAUSE_MILLIS = 60_000;
 
     private static final long MIN_MILLIS_BETWEEN_PAUSES = 1000;
@@ -372,9 +372,11 @@ public final class PlanScheduler implements ShardSetObserver {
         }
     }
 
-    /** Returns true while moves would add to a backlog in which renewals wait. */
+    /** Returns true while moves would add to a backlog in which renewals wait. Those on slow links are late without one. */
     private boolean updatePause(long nowMillis) {
-        if (nowMillis >= pauseEndMillis || !context.mayRenewalsBeWaiting()) {
+        if (nowMillis >= pauseEndMillis
+                || !context.mayRenewalsBeWaiting()
+                || !(context.hasRecentLoopDelay() || context.isLoopSaturated())) {
             pauseStartMillis = SetPlanner.NEVER;
             return false;
         }

@@ -26,6 +26,7 @@ class MoveLimitTest {
 
     private void runWithLateRenewals(long durationMillis) {
         fleet.group.mayRenewalsBeWaiting = true;
+        fleet.group.hasRecentLoopDelay = true;
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 200) {
             fleet.members.iterator().next().renewLate(1000);
             fleet.runFor(200);

@@ -8,6 +8,7 @@ import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.CpuCosts;
 import java.time.Duration;
@@ -96,6 +97,51 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
         cluster.runForMillis(15_000);
 
         assertThat(lostGrantCount).as("lost grants").isZero();
+    }
+
+    private void startSlowClients(int clientCount) {
+        for (int index = 0; index < clientCount; index++) {
+            ScriptedClient slowClient = new ScriptedClient(cluster, "slow" + index);
+            slowClient.await(slowClient.namespace.openSessionAsync(TTL));
+            cluster.getNodeNames()
+                    .forEach(node -> cluster.network.delayLink(node, slowClient.host, SECOND * 4 / 5, 120 * SECOND));
+        }
+        cluster.runForMillis(10_000);
+    }
+
+    @Test
+    void clientsOnSlowLinksDoNotPauseBalancing() {
+        runOnClusters(this::checkBalancingWithSlowClients);
+    }
+
+    private void checkBalancingWithSlowClients() {
+        startWorker("initial", 40);
+        startSlowClients(6);
+
+        startWorker("added", 40);
+        cluster.runForMillis(5_000);
+
+        assertThat(client.await(client.namespace.getShardSetAsync(SHARD_SET)).getMembersList())
+                .map(ShardSetInfo.Member::getOwnedShardCount)
+                .containsExactly(20, 20);
+    }
+
+    @Test
+    void oneClientOnASlowLinkDoesNotPostponeExpiry() {
+        runOnClusters(this::checkExpiryWithOneSlowClient);
+    }
+
+    private void checkExpiryWithOneSlowClient() {
+        ScriptedClient worker = startWorker("failing", 4);
+        startWorker("remaining", 4);
+        startSlowClients(1);
+
+        worker.disconnectFrom(cluster.getNodeNames(), 60_000);
+        cluster.runForMillis(2 * TTL.toMillis());
+
+        assertThat(client.await(client.namespace.getShardSetAsync(SHARD_SET)).getMembersList())
+                .map(ShardSetInfo.Member::getOwnedShardCount)
+                .containsExactly(4);
     }
 
     @Test
