@@ -156,7 +156,7 @@ final class HandshakeScheduler {
     }
 
     /** Searches the raw bytes, because the JDK's TLS parses the ClientHello only in the task that is to be ordered. */
-    private static boolean isPeerHello(ByteBuf input) {
+    static boolean isPeerHello(ByteBuf input) {
         ByteBuf hello = input.slice(input.readerIndex(), Math.min(input.readableBytes(), MAX_PEER_HELLO_BYTES));
         return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(PEER_PROTOCOL_BYTES), hello) >= 0;
     }

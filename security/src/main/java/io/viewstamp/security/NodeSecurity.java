@@ -1,5 +1,6 @@
 package io.viewstamp.security;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -134,6 +135,11 @@ public final class NodeSecurity implements AutoCloseable {
     /** As {@link #secureInbound}, and selects HTTP/2 in the handshake if the client offers no HTTP/1.1. */
     public Authenticator secureInboundHttp2(Channel channel) {
         return secureChannel(channel, NodeCredentials::inboundHttp2Context);
+    }
+
+    /** Returns true if the first {@code input} of an accepted channel claims to come from a node. That is no proof. */
+    public static boolean isPeerHello(ByteBuf input) {
+        return HandshakeScheduler.isPeerHello(input);
     }
 
     /** Appends the TLS handler to the pipeline of a channel to another node. */

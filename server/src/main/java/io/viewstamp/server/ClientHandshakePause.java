@@ -3,17 +3,24 @@ package io.viewstamp.server;
 import io.viewstamp.replication.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Delays the replies to clients' Hellos while the replicas of a starting node recover. After a restart of all nodes, the
  * clients' refused calls would lengthen each round trip of those recoveries, which the clients wait for. Their TLS
- * handshakes take place meanwhile.
+ * handshakes take place meanwhile, up to the network's limit.
  * Runs on the control loop. See journal/experiments/restart-time.md.
  */
 final class ClientHandshakePause {
     /** A recovery may wait for an absent member indefinitely, and {@code viewstamp status} must then be able to connect. */
     static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    /**
+     * Applies once the limit of handshakes is reached. That many clients would keep a slow node from ever connecting to its
+     * peers, and no group serves before it has.
+     */
+    static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(54);
 
     static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -30,11 +37,13 @@ final class ClientHandshakePause {
     }
 
     private final Consumer<Boolean> pauseSetter;
+    private final BooleanSupplier isLimitReached;
     private final Scheduler scheduler;
     private final StatusCollector collector;
     private boolean isActive;
 
-    ClientHandshakePause(Consumer<Boolean> pauseSetter, Scheduler scheduler, StatusCollector collector) {
+    ClientHandshakePause(Consumer<Boolean> pauseSetter, BooleanSupplier isLimitReached, Scheduler scheduler, StatusCollector collector) {
+        this.isLimitReached = isLimitReached;
         this.pauseSetter = pauseSetter;
         this.scheduler = scheduler;
         this.collector = collector;
@@ -44,8 +53,16 @@ final class ClientHandshakePause {
         isActive = isRecovering(statuses);
         if (isActive) {
             pauseSetter.accept(true);
-            scheduler.schedule(MAX_DURATION_NANOS, this::resumeHandshakes);
+            scheduler.schedule(MAX_DURATION_NANOS, this::onTimeout);
             checkStatuses(statuses);
+        }
+    }
+
+    private void onTimeout() {
+        if (isLimitReached.getAsBoolean()) {
+            scheduler.schedule(MAX_EXTENSION_NANOS, this::resumeHandshakes);
+        } else {
+            resumeHandshakes();
         }
     }
 

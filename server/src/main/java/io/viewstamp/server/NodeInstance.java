@@ -158,6 +158,7 @@ public final class NodeInstance {
                 supervisor::onDiskSuperseded);
         handshakePause = new ClientHandshakePause(
                 transport::setClientHandshakesPaused,
+                runtime.getNetwork()::isClientHandshakeLimitReached,
                 dataPlane::schedule,
                 callback -> dataPlane.collectReports(replicas -> callback.accept(listStatuses(replicas))));
     }

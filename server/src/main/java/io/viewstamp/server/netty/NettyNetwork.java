@@ -48,6 +48,7 @@ final class NettyNetwork implements Network {
     private final Executor resolverExecutor;
     private final @Nullable NodeSecurity security;
     private final Consumer<String> failureHandler;
+    private final HandshakeGate handshakeGate = new HandshakeGate();
 
     /** Attempts share a lookup in progress, which bounds the resolver's queue while DNS does not answer. */
     private final Map<InetSocketAddress, CompletableFuture<List<InetSocketAddress>>> lookups =
@@ -105,6 +106,16 @@ final class NettyNetwork implements Network {
         return security != null;
     }
 
+    @Override
+    public void setClientHandshakesLimited(boolean limited) {
+        handshakeGate.setPaused(limited);
+    }
+
+    @Override
+    public boolean isClientHandshakeLimitReached() {
+        return handshakeGate.isLimitReached();
+    }
+
     private void initializeChannel(Channel channel, ConnectionHandler handler, boolean inbound) {
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
@@ -113,7 +124,7 @@ final class NettyNetwork implements Network {
         if (security == null) {
             authenticator = Authenticator.NONE;
         } else if (inbound) {
-            channel.pipeline().addLast(new PlaintextRefusal());
+            channel.pipeline().addLast(new PlaintextRefusal(), handshakeGate.createHandler());
             authenticator = security.secureInbound(channel);
         } else {
             authenticator = security.secureOutbound(channel);

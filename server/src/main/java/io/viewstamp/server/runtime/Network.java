@@ -24,6 +24,14 @@ public interface Network {
         connect(loop, address, handler);
     }
 
+    /** While {@code limited}, only a fixed number of clients start their TLS handshake. Any thread may call it. */
+    default void setClientHandshakesLimited(boolean limited) {}
+
+    /** Returns true if further clients wait for the end of {@link #setClientHandshakesLimited}. */
+    default boolean isClientHandshakeLimitReached() {
+        return false;
+    }
+
     /** Returns true if connections use TLS. */
     default boolean hasTls() {
         return false;

@@ -219,6 +219,7 @@ public final class Transport {
     /** While {@code paused}, an admitted client with TLS gets no reply to its Hello. Any thread may call it. */
     public void setClientHandshakesPaused(boolean paused) {
         areClientHandshakesPaused = paused && hasTls();
+        network.setClientHandshakesLimited(paused);
     }
 
     boolean hasTls() {
