@@ -11,6 +11,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 ## Shard sets
 
+- [A cheap loss, and a planner that does not overload its group](decisions/cheap-loss.md)
 - [Ordering the processes of an instance id](decisions/process-order.md)
 - [Releases at the deadline, in the Java client](decisions/release-at-deadline.md)
 - [When the Go, Python and Node clients start a release](decisions/release-start.md)
@@ -32,6 +33,9 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 ## Clients
 
+- [What the Java client adds to an overload or an outage](decisions/client-amplification.md)
+- [Renewals of the Java client: a fixed rate and one hedge](decisions/fixed-rate-renewals.md)
+- [Renewals, transfers and refusals in the Go, Python and Node clients](decisions/native-client-renewals.md)
 - [The client's core: timers, failover and threads](decisions/client-core.md)
 - [Why a rolling restart cost live workers their shards](decisions/client-drain.md)
 - [What happens after a leadership deadline passes](decisions/client-leadership.md)
@@ -113,6 +117,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 ## Memory, disks and overload
 
+- [The request scheduler](decisions/request-scheduler.md)
 - [Budgets of memory, disk and buffers](decisions/budgets.md)
 - [What a node may load](decisions/load-limits.md)
 - [Logged allocations, receive windows and unloaded members](decisions/memory-allocations.md)
@@ -122,6 +127,11 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 
 ## Speed
 
+- [Writing past Netty's pipeline](decisions/direct-writes.md)
+- [One connection for both directions](decisions/duplex-connections.md)
+- [Handshakes after a restart](decisions/handshake-cost.md)
+- [The collector without refinement](decisions/jvm-options.md)
+- [Pacing the loops and their writes to peers](decisions/pacing.md)
 - [Continuous backups](decisions/continuous-backup.md)
 - [Flat requests and batched gets](decisions/flat-requests.md)
 - [Groups without work](decisions/idle-groups.md)
@@ -149,6 +159,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [`fleet-small` under faults](experiments/fleet-small.md)
 - Experiment: [The forlane workload on one machine](experiments/forlane.md)
 - Experiment: [Where the time goes in `fleet`](experiments/where-the-time-goes.md)
+- Experiment: [`fleet` with the new overload control](experiments/fleet-after-overload-control.md)
 - Experiment: [Where the time goes in `forlane`](experiments/where-the-time-goes-forlane.md)
 - Experiment: [epoll against io_uring](experiments/io-uring.md)
 - Experiment: [Balancing by load on real processes](experiments/load-balancing.md)

@@ -75,6 +75,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Clients
 
+- [Stalls of an event loop far below half of the TTL cost all grants](event-loop-stalls-cost-grants.md)
+- [The Go, Python and Node clients starved their own renewals](native-clients-starve-renewals.md)
 - [Pauses of the asyncio callbacks left shards unserved on a busy event loop](asyncio-pauses-delay-acquisitions.md)
 - [Blocked callbacks stopped all futures, and kept a lost grant](blocked-callbacks.md)
 - [Callbacks of one listener overlapped across sessions](callbacks-overlap-across-sessions.md)
@@ -247,6 +249,10 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Membership, placement and upgrades
 
+- [Packet loss changed views again and again](packet-loss-changes-views.md)
+- [A primary confirmed its shared reads with a sick backup](shared-reads-rely-on-sick-backup.md)
+- [A sick node became primary beside a sound one](sick-node-becomes-primary.md)
+- [A starved node cost all grants just after a rolling restart](starved-node-after-restart.md)
 - [Simultaneous administrative commands timed out](administrative-commands-starve-each-other.md)
 - [A delayed administrative request acted on a later state](administrative-request-runs-again.md)
 - [The balancer undoes `namespace move _catalog`](balancer-undoes-catalog-move.md)

@@ -42,7 +42,11 @@ final class ClientHandshakePause {
     private final StatusCollector collector;
     private boolean isActive;
 
-    ClientHandshakePause(Consumer<Boolean> pauseSetter, BooleanSupplier isLimitReached, Scheduler scheduler, StatusCollector collector) {
+    ClientHandshakePause(
+            Consumer<Boolean> pauseSetter,
+            BooleanSupplier isLimitReached,
+            Scheduler scheduler,
+            StatusCollector collector) {
         this.isLimitReached = isLimitReached;
         this.pauseSetter = pauseSetter;
         this.scheduler = scheduler;

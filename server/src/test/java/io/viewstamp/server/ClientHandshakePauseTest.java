@@ -1,6 +1,7 @@
 package io.viewstamp.server;
 
 import static io.viewstamp.server.ClientHandshakePause.MAX_DURATION_NANOS;
+import static io.viewstamp.server.ClientHandshakePause.MAX_EXTENSION_NANOS;
 import static io.viewstamp.server.ClientHandshakePause.POLL_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,9 +19,10 @@ class ClientHandshakePauseTest {
     private final List<Boolean> pauseChanges = new ArrayList<>();
     private final Map<Long, Runnable> timersByDelay = new HashMap<>();
     private int recoveringCount = REPLICA_COUNT;
+    private boolean isLimitReached;
 
     private final ClientHandshakePause pause = new ClientHandshakePause(
-            pauseChanges::add, timersByDelay::put, callback -> callback.accept(listStatuses()));
+            pauseChanges::add, () -> isLimitReached, timersByDelay::put, callback -> callback.accept(listStatuses()));
 
     private List<ReplicaStatus> listStatuses() {
         return IntStream.range(0, REPLICA_COUNT)
@@ -50,6 +52,29 @@ class ClientHandshakePauseTest {
         timersByDelay.remove(POLL_INTERVAL_NANOS).run();
         assertThat(pauseChanges).containsExactly(true, false);
         assertThat(timersByDelay).isEmpty();
+    }
+
+    @Test
+    void continuesAtTheLimitOfHandshakesUntilTheReplicasHaveRecovered() {
+        pause.startIfRecovering(listStatuses());
+        isLimitReached = true;
+        timersByDelay.remove(MAX_DURATION_NANOS).run();
+        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true);
+
+        recoveringCount = 0;
+        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true, false);
+    }
+
+    @Test
+    void endsAfterItsExtensionWhileAllReplicasRecover() {
+        pause.startIfRecovering(listStatuses());
+        isLimitReached = true;
+        timersByDelay.remove(MAX_DURATION_NANOS).run();
+        timersByDelay.remove(MAX_EXTENSION_NANOS).run();
+
+        assertThat(pauseChanges).containsExactly(true, false);
     }
 
     @Test
