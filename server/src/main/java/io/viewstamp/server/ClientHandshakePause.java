@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * Delays the replies to clients' Hellos while the replicas of a starting node recover. After a restart of all nodes, the
@@ -17,9 +18,11 @@ final class ClientHandshakePause {
     static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     /**
-     * Applies once the limit of handshakes is reached. That many clients would keep a slow node from ever connecting to its
-     * peers, and no group serves before it has.
+     * This many clients would keep a slow node from answering its peers, and no group serves before it has. So the pause then
+     * also waits for the confirmation of the groups, and for {@link #MAX_EXTENSION_NANOS} longer.
      */
+    static final int MIN_BURST_HANDSHAKE_COUNT = 512;
+
     static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(54);
 
     static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -37,17 +40,19 @@ final class ClientHandshakePause {
     }
 
     private final Consumer<Boolean> pauseSetter;
-    private final BooleanSupplier isLimitReached;
+    private final IntSupplier handshakeCount;
+    private final BooleanSupplier hasUnconfirmedGroups;
     private final Scheduler scheduler;
     private final StatusCollector collector;
     private boolean isActive;
 
     ClientHandshakePause(
             Consumer<Boolean> pauseSetter,
-            BooleanSupplier isLimitReached,
+            IntSupplier handshakeCount, BooleanSupplier hasUnconfirmedGroups,
             Scheduler scheduler,
             StatusCollector collector) {
-        this.isLimitReached = isLimitReached;
+        this.handshakeCount = handshakeCount;
+        this.hasUnconfirmedGroups = hasUnconfirmedGroups;
         this.pauseSetter = pauseSetter;
         this.scheduler = scheduler;
         this.collector = collector;
@@ -62,8 +67,12 @@ final class ClientHandshakePause {
         }
     }
 
+    private boolean isBurst() {
+        return handshakeCount.getAsInt() >= MIN_BURST_HANDSHAKE_COUNT;
+    }
+
     private void onTimeout() {
-        if (isLimitReached.getAsBoolean()) {
+        if (isBurst()) {
             scheduler.schedule(MAX_EXTENSION_NANOS, this::resumeHandshakes);
         } else {
             resumeHandshakes();
@@ -71,7 +80,7 @@ final class ClientHandshakePause {
     }
 
     private void checkStatuses(List<ReplicaStatus> statuses) {
-        if (isActive && isRecovering(statuses)) {
+        if (isActive && (isRecovering(statuses) || (isBurst() && hasUnconfirmedGroups.getAsBoolean()))) {
             scheduler.schedule(POLL_INTERVAL_NANOS, () -> collector.collectStatuses(this::checkStatuses));
         } else {
             resumeHandshakes();

@@ -158,7 +158,8 @@ public final class NodeInstance {
                 supervisor::onDiskSuperseded);
         handshakePause = new ClientHandshakePause(
                 transport::setClientHandshakesPaused,
-                runtime.getNetwork()::isClientHandshakeLimitReached,
+                runtime.getNetwork()::getLimitedHandshakeCount,
+                () -> getControlPlane().hasUnconfirmedGroups(),
                 dataPlane::schedule,
                 callback -> dataPlane.collectReports(replicas -> callback.accept(listStatuses(replicas))));
     }

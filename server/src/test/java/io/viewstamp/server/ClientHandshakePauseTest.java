@@ -2,6 +2,7 @@ package io.viewstamp.server;
 
 import static io.viewstamp.server.ClientHandshakePause.MAX_DURATION_NANOS;
 import static io.viewstamp.server.ClientHandshakePause.MAX_EXTENSION_NANOS;
+import static io.viewstamp.server.ClientHandshakePause.MIN_BURST_HANDSHAKE_COUNT;
 import static io.viewstamp.server.ClientHandshakePause.POLL_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,10 +20,11 @@ class ClientHandshakePauseTest {
     private final List<Boolean> pauseChanges = new ArrayList<>();
     private final Map<Long, Runnable> timersByDelay = new HashMap<>();
     private int recoveringCount = REPLICA_COUNT;
-    private boolean isLimitReached;
+    private int handshakeCount = MIN_BURST_HANDSHAKE_COUNT - 1;
+    private boolean hasUnconfirmedGroups = true;
 
     private final ClientHandshakePause pause = new ClientHandshakePause(
-            pauseChanges::add, () -> isLimitReached, timersByDelay::put, callback -> callback.accept(listStatuses()));
+            pauseChanges::add, () -> handshakeCount, () -> hasUnconfirmedGroups, timersByDelay::put, callback -> callback.accept(listStatuses()));
 
     private List<ReplicaStatus> listStatuses() {
         return IntStream.range(0, REPLICA_COUNT)
@@ -55,14 +57,18 @@ class ClientHandshakePauseTest {
     }
 
     @Test
-    void continuesAtTheLimitOfHandshakesUntilTheReplicasHaveRecovered() {
+    void continuesInABurstUntilTheReplicasHaveRecoveredAndAreConfirmed() {
         pause.startIfRecovering(listStatuses());
-        isLimitReached = true;
+        handshakeCount = MIN_BURST_HANDSHAKE_COUNT;
         timersByDelay.remove(MAX_DURATION_NANOS).run();
         timersByDelay.remove(POLL_INTERVAL_NANOS).run();
         assertThat(pauseChanges).containsExactly(true);
 
         recoveringCount = 0;
+        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        assertThat(pauseChanges).containsExactly(true);
+
+        hasUnconfirmedGroups = false;
         timersByDelay.remove(POLL_INTERVAL_NANOS).run();
         assertThat(pauseChanges).containsExactly(true, false);
     }
@@ -70,7 +76,7 @@ class ClientHandshakePauseTest {
     @Test
     void endsAfterItsExtensionWhileAllReplicasRecover() {
         pause.startIfRecovering(listStatuses());
-        isLimitReached = true;
+        handshakeCount = MIN_BURST_HANDSHAKE_COUNT;
         timersByDelay.remove(MAX_DURATION_NANOS).run();
         timersByDelay.remove(MAX_EXTENSION_NANOS).run();
 

@@ -111,6 +111,11 @@ public final class ClusterController implements ControlPlane {
     }
 
     @Override
+    public boolean hasUnconfirmedGroups() {
+        return suspensions.hasUnconfirmedGroups();
+    }
+
+    @Override
     public void onPeerRefused(String node) {
         contacts.onPeerRefused(node);
         manager.onPeerRefused(node);

@@ -31,12 +31,12 @@ final class HandshakeGate {
         waitingContexts.clear();
     }
 
-    synchronized boolean isLimitReached() {
-        return startedCount == MAX_PAUSED_HANDSHAKE_COUNT;
+    synchronized int getStartedCount() {
+        return startedCount;
     }
 
     private synchronized boolean tryAdmit(ChannelHandlerContext context) {
-        if (isLimitReached()) {
+        if (startedCount == MAX_PAUSED_HANDSHAKE_COUNT) {
             waitingContexts.add(context);
             return false;
         }

@@ -112,8 +112,8 @@ final class NettyNetwork implements Network {
     }
 
     @Override
-    public boolean isClientHandshakeLimitReached() {
-        return handshakeGate.isLimitReached();
+    public int getLimitedHandshakeCount() {
+        return handshakeGate.getStartedCount();
     }
 
     private void initializeChannel(Channel channel, ConnectionHandler handler, boolean inbound) {

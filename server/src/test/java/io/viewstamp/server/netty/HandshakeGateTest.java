@@ -47,7 +47,7 @@ class HandshakeGateTest {
     void hasNoLimitOutsideAPause() {
         startHandshakes(MAX_PAUSED_HANDSHAKE_COUNT + 1);
 
-        assertThat(gate.isLimitReached()).isFalse();
+        assertThat(gate.getStartedCount()).isZero();
     }
 
     @Test
@@ -55,7 +55,7 @@ class HandshakeGateTest {
         reachLimit();
         EmbeddedChannel channel = openChannel(CLIENT_HELLO);
         assertThat(readInput(channel)).isEmpty();
-        assertThat(gate.isLimitReached()).isTrue();
+        assertThat(gate.getStartedCount()).isEqualTo(MAX_PAUSED_HANDSHAKE_COUNT);
 
         gate.setPaused(false);
         assertThat(readInput(channel)).isEqualTo(CLIENT_HELLO);

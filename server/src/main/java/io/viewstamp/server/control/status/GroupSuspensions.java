@@ -93,6 +93,10 @@ public final class GroupSuspensions {
         return unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId);
     }
 
+    public boolean hasUnconfirmedGroups() {
+        return !unconfirmedGroupIds.isEmpty();
+    }
+
     public boolean isConfirmationOverdue(long groupId) {
         return unconfirmedGroupIds.contains(groupId) && context.scheduler().isExpired(overdueNanos);
     }
