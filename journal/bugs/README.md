@@ -360,6 +360,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Balancing after a scale-out cost live workers their grants](scale-out-costs-grants.md)
 - [Late renewals made a healthy worker back off](late-worker-backs-off.md)
 - [Thousands of routers overloaded the members of a large set](routers-overload-members.md)
+- [Reconnecting clients kept a restarted cluster from serving](clients-starve-a-restart.md)
 - [Renewals waited behind a stalled write between nodes](renewals-wait-behind-stalled-write.md)
 - [A continuous backup made all view changes start at once](follower-starts-all-view-changes.md)
 - [Scans of closed connections block every list](abandoned-scans.md)

@@ -48,7 +48,8 @@ final class ClientHandshakePause {
 
     ClientHandshakePause(
             Consumer<Boolean> pauseSetter,
-            IntSupplier handshakeCount, BooleanSupplier hasUnconfirmedGroups,
+            IntSupplier handshakeCount,
+            BooleanSupplier hasUnconfirmedGroups,
             Scheduler scheduler,
             StatusCollector collector) {
         this.handshakeCount = handshakeCount;

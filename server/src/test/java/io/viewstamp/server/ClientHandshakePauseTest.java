@@ -24,7 +24,11 @@ class ClientHandshakePauseTest {
     private boolean hasUnconfirmedGroups = true;
 
     private final ClientHandshakePause pause = new ClientHandshakePause(
-            pauseChanges::add, () -> handshakeCount, () -> hasUnconfirmedGroups, timersByDelay::put, callback -> callback.accept(listStatuses()));
+            pauseChanges::add,
+            () -> handshakeCount,
+            () -> hasUnconfirmedGroups,
+            timersByDelay::put,
+            callback -> callback.accept(listStatuses()));
 
     private List<ReplicaStatus> listStatuses() {
         return IntStream.range(0, REPLICA_COUNT)
