@@ -75,6 +75,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Clients
 
+- [After a suspension, Go and Node could handle an acknowledgement twice](duplicate-acknowledgement-after-suspension.md)
 - [Stalls of an event loop far below half of the TTL cost all grants](event-loop-stalls-cost-grants.md)
 - [The Go, Python and Node clients starved their own renewals](native-clients-starve-renewals.md)
 - [Pauses of the asyncio callbacks left shards unserved on a busy event loop](asyncio-pauses-delay-acquisitions.md)
@@ -352,6 +353,10 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Memory, disks and overload
 
+- [A few clients on slow links paused all optional moves](slow-clients-pause-moves.md)
+- [The expiry of workers with many shards stalled all members](mass-expiry-stalls-nodes.md)
+- [Reads of a large shard set blocked the gets and puts of its namespace](scans-block-gets-and-puts.md)
+- [Hundreds of clients with one large write each delay small calls (open)](large-writes-delay-small-calls.md)
 - [Writes that filled the links between nodes starved all other calls](writes-fill-peer-links.md)
 - [New clients exceeded the write rate](new-clients-exceed-write-rate.md)
 - [A burst of long entries or grant streams ran in one task](bursts-of-long-steps.md)

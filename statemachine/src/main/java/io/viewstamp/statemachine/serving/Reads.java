@@ -82,7 +82,7 @@ final class Reads {
         this.pins = pins;
         this.primary = primary;
         this.streams = new StreamTable(context, options, state, pins);
-        this.scans = new Scans(context, options, state, pins);
+        this.scans = new Scans(context, options, state, pins, applyQueue);
         Runnable answerAction = this::answerOldestRequest;
         this.confirmationAction = () -> applyQueue.runReadAfterEntries(answerAction);
         this.lastProbeNanos = context.getNanoTime();

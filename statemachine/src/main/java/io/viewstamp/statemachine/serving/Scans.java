@@ -11,6 +11,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.keys.KeyReader;
+import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.log.TimeSlicer;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.work.ResumableTask;
@@ -59,6 +60,7 @@ final class Scans {
     private final NamespaceOptions options;
     private final NamespaceState state;
     private final HistoryPins pins;
+    private final ApplyQueue applyQueue;
     private final ArrayDeque<Scan> queue = new ArrayDeque<>(0);
     private final List<Scan> startedScans = new ArrayList<>();
     private final TimeSlicer<Scan> slicer;
@@ -66,12 +68,19 @@ final class Scans {
     private final Map<Caller, ArrayDeque<Scan>> backlogs = new HashMap<>();
 
     private int scanCount;
+    private boolean isDrainScheduled;
 
-    Scans(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
+    Scans(
+            ServiceContext context,
+            NamespaceOptions options,
+            NamespaceState state,
+            HistoryPins pins,
+            ApplyQueue applyQueue) {
         this.context = context;
         this.options = options;
         this.state = state;
         this.pins = pins;
+        this.applyQueue = applyQueue;
         this.slicer = new TimeSlicer<>(context, queue, () -> !state.isSuspended(), this::runStep);
     }
 
@@ -87,7 +96,21 @@ final class Scans {
         resumeScans();
     }
 
+    /**
+     * The callers are steps of {@link #applyQueue}, which yields after a long one. No scan runs in a step while others wait
+     * there, because the backlog of scans would then stay in front of all reads and entries.
+     */
     void resumeScans() {
+        if (applyQueue.isEmpty()) {
+            slicer.drainQueue();
+        } else if (!isDrainScheduled && !queue.isEmpty()) {
+            isDrainScheduled = true;
+            context.runAtIterationEnd(this::drainQueue);
+        }
+    }
+
+    private void drainQueue() {
+        isDrainScheduled = false;
         slicer.drainQueue();
     }
 

@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +59,29 @@ class ScanSchedulingTest {
         assertThat(busyCaller.responses)
                 .hasSize(50)
                 .allMatch(response -> response.getRange().getKeyValuesCount() == KEY_COUNT);
+    }
+
+    @Test
+    void getsAndPutsPassTheLongScansOfManyCallers() {
+        group.execute(joinShardSet("set", 1, group.openSession(60_000)));
+        int[] scanCount = {0};
+        group.workNanos = () -> TimeUnit.MILLISECONDS.toNanos(10L * scanCount[0]);
+        List<Integer> precedingScanCounts = new ArrayList<>();
+        for (int index = 0; index < 50; index++) {
+            group.send(Request.newBuilder()
+                                    .setGetShardSet(
+                                            GetShardSetRequest.newBuilder().setShardSet("set")))
+                            .onSend =
+                    () -> scanCount[0]++;
+        }
+        group.send(read(selectRange("k0", ""))).onSend = () -> precedingScanCounts.add(scanCount[0]);
+        group.send(Request.newBuilder().setWrite(Write.newBuilder().setCommand(put("k0", "w")))).onSend =
+                () -> precedingScanCounts.add(scanCount[0]);
+
+        group.runUntilIdle();
+
+        assertThat(scanCount[0]).isEqualTo(50);
+        assertThat(precedingScanCounts).hasSize(2).allMatch(count -> count <= 1);
     }
 
     @Test
