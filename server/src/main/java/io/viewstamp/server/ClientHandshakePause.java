@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * Delays the replies to clients' Hellos while the replicas of a starting node recover. After a restart of all nodes, the
@@ -18,11 +17,9 @@ final class ClientHandshakePause {
     static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     /**
-     * This many clients would keep a slow node from answering its peers, and no group serves before it has. So the pause then
-     * also waits for the confirmation of the groups, and for {@link #MAX_EXTENSION_NANOS} longer.
+     * Applies once the limit of handshakes is reached. That many clients would keep a slow node from ever connecting to its
+     * peers, and no group serves before it has.
      */
-    static final int MIN_BURST_HANDSHAKE_COUNT = 512;
-
     static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(54);
 
     static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -40,20 +37,17 @@ final class ClientHandshakePause {
     }
 
     private final Consumer<Boolean> pauseSetter;
-    private final IntSupplier handshakeCount;
-    private final BooleanSupplier hasUnconfirmedGroups;
+    private final BooleanSupplier isLimitReached;
     private final Scheduler scheduler;
     private final StatusCollector collector;
     private boolean isActive;
 
     ClientHandshakePause(
             Consumer<Boolean> pauseSetter,
-            IntSupplier handshakeCount,
-            BooleanSupplier hasUnconfirmedGroups,
+            BooleanSupplier isLimitReached,
             Scheduler scheduler,
             StatusCollector collector) {
-        this.handshakeCount = handshakeCount;
-        this.hasUnconfirmedGroups = hasUnconfirmedGroups;
+        this.isLimitReached = isLimitReached;
         this.pauseSetter = pauseSetter;
         this.scheduler = scheduler;
         this.collector = collector;
@@ -68,12 +62,8 @@ final class ClientHandshakePause {
         }
     }
 
-    private boolean isBurst() {
-        return handshakeCount.getAsInt() >= MIN_BURST_HANDSHAKE_COUNT;
-    }
-
     private void onTimeout() {
-        if (isBurst()) {
+        if (isLimitReached.getAsBoolean()) {
             scheduler.schedule(MAX_EXTENSION_NANOS, this::resumeHandshakes);
         } else {
             resumeHandshakes();
@@ -81,7 +71,7 @@ final class ClientHandshakePause {
     }
 
     private void checkStatuses(List<ReplicaStatus> statuses) {
-        if (isActive && (isRecovering(statuses) || (isBurst() && hasUnconfirmedGroups.getAsBoolean()))) {
+        if (isActive && isRecovering(statuses)) {
             scheduler.schedule(POLL_INTERVAL_NANOS, () -> collector.collectStatuses(this::checkStatuses));
         } else {
             resumeHandshakes();

@@ -158,8 +158,7 @@ public final class NodeInstance {
                 supervisor::onDiskSuperseded);
         handshakePause = new ClientHandshakePause(
                 transport::setClientHandshakesPaused,
-                runtime.getNetwork()::getLimitedHandshakeCount,
-                () -> getControlPlane().hasUnconfirmedGroups(),
+                runtime.getNetwork()::isClientHandshakeLimitReached,
                 dataPlane::schedule,
                 callback -> dataPlane.collectReports(replicas -> callback.accept(listStatuses(replicas))));
     }

@@ -2,7 +2,6 @@ package io.viewstamp.server;
 
 import static io.viewstamp.server.ClientHandshakePause.MAX_DURATION_NANOS;
 import static io.viewstamp.server.ClientHandshakePause.MAX_EXTENSION_NANOS;
-import static io.viewstamp.server.ClientHandshakePause.MIN_BURST_HANDSHAKE_COUNT;
 import static io.viewstamp.server.ClientHandshakePause.POLL_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,15 +19,10 @@ class ClientHandshakePauseTest {
     private final List<Boolean> pauseChanges = new ArrayList<>();
     private final Map<Long, Runnable> timersByDelay = new HashMap<>();
     private int recoveringCount = REPLICA_COUNT;
-    private int handshakeCount = MIN_BURST_HANDSHAKE_COUNT - 1;
-    private boolean hasUnconfirmedGroups = true;
+    private boolean isLimitReached;
 
     private final ClientHandshakePause pause = new ClientHandshakePause(
-            pauseChanges::add,
-            () -> handshakeCount,
-            () -> hasUnconfirmedGroups,
-            timersByDelay::put,
-            callback -> callback.accept(listStatuses()));
+            pauseChanges::add, () -> isLimitReached, timersByDelay::put, callback -> callback.accept(listStatuses()));
 
     private List<ReplicaStatus> listStatuses() {
         return IntStream.range(0, REPLICA_COUNT)
@@ -61,18 +55,14 @@ class ClientHandshakePauseTest {
     }
 
     @Test
-    void continuesInABurstUntilTheReplicasHaveRecoveredAndAreConfirmed() {
+    void continuesAtTheLimitOfHandshakesUntilTheReplicasHaveRecovered() {
         pause.startIfRecovering(listStatuses());
-        handshakeCount = MIN_BURST_HANDSHAKE_COUNT;
+        isLimitReached = true;
         timersByDelay.remove(MAX_DURATION_NANOS).run();
         timersByDelay.remove(POLL_INTERVAL_NANOS).run();
         assertThat(pauseChanges).containsExactly(true);
 
         recoveringCount = 0;
-        timersByDelay.remove(POLL_INTERVAL_NANOS).run();
-        assertThat(pauseChanges).containsExactly(true);
-
-        hasUnconfirmedGroups = false;
         timersByDelay.remove(POLL_INTERVAL_NANOS).run();
         assertThat(pauseChanges).containsExactly(true, false);
     }
@@ -80,7 +70,7 @@ class ClientHandshakePauseTest {
     @Test
     void endsAfterItsExtensionWhileAllReplicasRecover() {
         pause.startIfRecovering(listStatuses());
-        handshakeCount = MIN_BURST_HANDSHAKE_COUNT;
+        isLimitReached = true;
         timersByDelay.remove(MAX_DURATION_NANOS).run();
         timersByDelay.remove(MAX_EXTENSION_NANOS).run();
 

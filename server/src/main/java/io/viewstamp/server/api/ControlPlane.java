@@ -63,9 +63,4 @@ public interface ControlPlane {
 
     /** Returns the addresses, by name, of the reachable nodes that should witness this node's clean shutdown. */
     SortedMap<String, String> chooseWitnesses();
-
-    /** Returns true while a local replica serves no client, because this node has not heard from the others since its start. */
-    default boolean hasUnconfirmedGroups() {
-        return false;
-    }
 }

@@ -111,11 +111,6 @@ public final class ClusterController implements ControlPlane {
     }
 
     @Override
-    public boolean hasUnconfirmedGroups() {
-        return suspensions.hasUnconfirmedGroups();
-    }
-
-    @Override
     public void onPeerRefused(String node) {
         contacts.onPeerRefused(node);
         manager.onPeerRefused(node);

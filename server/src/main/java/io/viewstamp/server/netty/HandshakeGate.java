@@ -31,12 +31,12 @@ final class HandshakeGate {
         waitingContexts.clear();
     }
 
-    synchronized int getStartedCount() {
-        return startedCount;
+    synchronized boolean isLimitReached() {
+        return startedCount == MAX_PAUSED_HANDSHAKE_COUNT;
     }
 
     private synchronized boolean tryAdmit(ChannelHandlerContext context) {
-        if (startedCount == MAX_PAUSED_HANDSHAKE_COUNT) {
+        if (isLimitReached()) {
             waitingContexts.add(context);
             return false;
         }

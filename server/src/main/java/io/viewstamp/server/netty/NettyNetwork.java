@@ -112,8 +112,8 @@ final class NettyNetwork implements Network {
     }
 
     @Override
-    public int getLimitedHandshakeCount() {
-        return handshakeGate.getStartedCount();
+    public boolean isClientHandshakeLimitReached() {
+        return handshakeGate.isLimitReached();
     }
 
     private void initializeChannel(Channel channel, ConnectionHandler handler, boolean inbound) {

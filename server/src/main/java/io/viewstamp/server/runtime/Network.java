@@ -27,9 +27,9 @@ public interface Network {
     /** While {@code limited}, only a fixed number of clients start their TLS handshake. Any thread may call it. */
     default void setClientHandshakesLimited(boolean limited) {}
 
-    /** Returns the number of clients that have started their handshake under the present limit. */
-    default int getLimitedHandshakeCount() {
-        return 0;
+    /** Returns true if further clients wait for the end of {@link #setClientHandshakesLimited}. */
+    default boolean isClientHandshakeLimitReached() {
+        return false;
     }
 
     /** Returns true if connections use TLS. */

@@ -47,7 +47,7 @@ class HandshakeGateTest {
     void hasNoLimitOutsideAPause() {
         startHandshakes(MAX_PAUSED_HANDSHAKE_COUNT + 1);
 
-        assertThat(gate.getStartedCount()).isZero();
+        assertThat(gate.isLimitReached()).isFalse();
     }
 
     @Test
@@ -55,7 +55,7 @@ class HandshakeGateTest {
         reachLimit();
         EmbeddedChannel channel = openChannel(CLIENT_HELLO);
         assertThat(readInput(channel)).isEmpty();
-        assertThat(gate.getStartedCount()).isEqualTo(MAX_PAUSED_HANDSHAKE_COUNT);
+        assertThat(gate.isLimitReached()).isTrue();
 
         gate.setPaused(false);
         assertThat(readInput(channel)).isEqualTo(CLIENT_HELLO);

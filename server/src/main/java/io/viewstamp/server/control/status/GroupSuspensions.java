@@ -38,6 +38,9 @@ public final class GroupSuspensions {
     private static final Logger LOG = LoggerFactory.getLogger(GroupSuspensions.class);
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final long REPEAT_DELAY_MILLIS = 250;
+    private static final long MAX_REPEAT_DELAY_MILLIS = 10_000;
+    private static final int MAX_DESCRIBED_GROUPS_PER_SECOND = 6000;
+
     /** A confirmed member usually replies sooner, so that the restart of one node adds no load to the catalog. */
     private static final long CATALOG_DELAY_MILLIS = 500;
 
@@ -91,10 +94,6 @@ public final class GroupSuspensions {
     /** A survey can report a replica before {@link #onReplicaChanged} has. */
     public boolean isUnconfirmed(long groupId) {
         return unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId);
-    }
-
-    public boolean hasUnconfirmedGroups() {
-        return !unconfirmedGroupIds.isEmpty();
     }
 
     public boolean isConfirmationOverdue(long groupId) {
@@ -234,7 +233,7 @@ public final class GroupSuspensions {
                 .consume(
                         GossipExchange.pullState(context, List.of(node), request),
                         survey -> {
-                            context.scheduler().schedule(REPEAT_DELAY_MILLIS, () -> polledNodes.remove(node));
+                            context.scheduler().schedule(computeRepeatDelayMillis(context.getNodeNames().size(), groupIds.size()), () -> polledNodes.remove(node));
                             SurveyReply reply = survey.getReplies().get(node);
                             if (reply != null) {
                                 quorums.addReply(node, reply.getDiskId(), pollNumber);
@@ -249,6 +248,17 @@ public final class GroupSuspensions {
                             }
                         },
                         _ -> polledNodes.remove(node));
+    }
+
+    /**
+     * After a restart of all nodes, each is polled by all others. A node that falls behind those polls answers none in time,
+     * and every group waits for it. So the delay bounds the groups that a node describes per second.
+     */
+    static long computeRepeatDelayMillis(int nodeCount, int groupCount) {
+        return Math.clamp(
+                1000L * nodeCount * groupCount / MAX_DESCRIBED_GROUPS_PER_SECOND,
+                REPEAT_DELAY_MILLIS,
+                MAX_REPEAT_DELAY_MILLIS);
     }
 
     private List<Long> sampleUnconfirmedGroups() {
