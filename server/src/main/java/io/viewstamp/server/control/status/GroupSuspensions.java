@@ -233,7 +233,11 @@ public final class GroupSuspensions {
                 .consume(
                         GossipExchange.pullState(context, List.of(node), request),
                         survey -> {
-                            context.scheduler().schedule(computeRepeatDelayMillis(context.getNodeNames().size(), groupIds.size()), () -> polledNodes.remove(node));
+                            context.scheduler()
+                                    .schedule(
+                                            computeRepeatDelayMillis(
+                                                    context.getNodeNames().size(), groupIds.size()),
+                                            () -> polledNodes.remove(node));
                             SurveyReply reply = survey.getReplies().get(node);
                             if (reply != null) {
                                 quorums.addReply(node, reply.getDiskId(), pollNumber);
