@@ -31,8 +31,6 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | The status page does not name a reserved shard's worker | `ShardSetSection` prints the owner, but not the assigned worker. | `NamespacePageTest.reservedShardNamesItsAbsentWorker` |
 | A resumed node can report an outage that does not exist | Probably `ClusterStatusQuery` answers from replies that timed out or became outdated in the pause. Not traced. | `ResumedNodeStatusTest.nodeThatResumesReportsNoOutage` |
 | A restored link gets no probation | `PeerRecord.computeDecayedComplaint` drops the kinds `UNREACHABLE` and `STALLED` at once, on purpose. The manual names no such exception. | `LinkProbationTest.balancerAvoidsARestoredLinkForTwoMinutes` |
-| Heavy packet loss causes view changes and lost grants | A probe's deadline is shorter than a TCP retransmission. | None: the simulator has no random packet loss, and real loss gives no certain result. |
-| A starved node just after a rolling restart can cost grants | Restarted nodes take primaries and clients while they still compile their code. | None: the simulator has no compiler. |
 
 ## Limits of the tests
 
