@@ -58,7 +58,8 @@ Set C had slower processors, and lost more time to its hosts. Its nodes were sat
 | Three times the rate | 65% | Under half in 45 | 3,116; failures | 25,897 | 33; 45; 2; 15; 5 |
 | Power loss | **None in 75 s** | None | Failures | All | 41; 38; 0; 11; 9 |
 
-Later builds had a steady p50 of 102 and 127 ms on set C, while the stolen share rose to 12 and 15%.
+Later builds had a steady p50 of 102 and 127 ms on set C, while the stolen share rose to 12 and 15%. **The machines explain that:** set B's build then had 121 ms on them, with 15% stolen,
+and lost 72,810 grants in 30 s. The later builds had lost 1,110 in 45 s and 16,298 in 15 s.
 
 The power loss was [a bug](../bugs/clients-starve-a-restart.md), which has the later runs.
 
@@ -87,3 +88,23 @@ After the zone's return, its nodes first got idle primaries, and served a fifth 
 | Kill of the busiest namespace's primary | Failover p99 176 ms, for its five namespaces. The first peers noticed after 50 ms. | 1,212 ms | 15 ms |
 
 A light node still had 7,600 packets a second with clients and 12,000 with peers. There were 20 to 100 view changes per 15 s without a fault, counted on each member.
+
+## On one machine
+
+Three alternating runs each on an idle VM with 32 cores. [Performance](../../docs/reference/performance.md) has the commands, and the figures of `fleet-small` (ef7bd177) and `forlane-third` (86679beb).
+
+- **`fleet-small` needs 0.66 of 0.4.0's CPU time, not half.** `send` is 27% of the rest and TLS 10%, and nine of ten data packets belong to clients and routers. Iterations 4 ms apart would save another 7% of the loops' time.
+- **The routers' p99 in a fault is 332-1,212 ms,** where earlier builds had 88-516. By reading, `TransferPacer` spaces their updates for as long as any renewal may be late, up to 10 s. Pacing only while a loop is late was not tried.
+- **Failover after a kill is no faster than in 0.4.0.** The survivors' backlog was not profiled again.
+- **`scenario overload` failed its one run** with 78% of a peak of 135,000 ops/s, and 31 groups that changed their view or epoch. No grant was lost. An earlier build passed with 82% of 156,000. The cause was not traced; the balancer now moves primaries during an overload.
+- `recovery-under-load` needed 5.4 and 6.2 s on a build with part of the changes, against its limit of 5.
+
+| `forlane-small` on 8 cores | The first working version, 42d2e6b | 86679beb |
+|---|---|---|
+| Server µs per operation | 249, 237, 261 | 224, 270, 250 |
+| Read p99 (ms) | 4.5, 1.8, 4.5 | 5.6, 4.8, 4.5 |
+
+That light load shows no gain; only the newer workload has shard sets. 42d2e6b cannot run `fleet`.
+
+The reproductions ran three times each on three one-core nodes of 64e5f4d0. Those of status calls, usage calls, the scale-out and packet loss lost no grant. After the pause, all shards were back in 4, 4 and 6 s, and none was lost afterwards.
+The starved node after a rolling restart cost 0, 4,554 and 0 grants.
