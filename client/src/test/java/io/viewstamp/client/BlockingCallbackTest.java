@@ -49,7 +49,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
 
     private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
     private final ExecutorService singleThread = Executors.newSingleThreadExecutor();
-    private final ViewstampClient pooledClient = createBuilder().build();
+    private final ViewstampClient pooledClient = cluster.createPooledBuilder().build();
     private Namespace pooledNamespace = pooledClient.getNamespace(ScriptedCluster.NAMESPACE);
     private volatile Consumer<String> callbackBody = event -> {};
     private Session session;
@@ -70,12 +70,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         events.add("replaced");
     }
 
-    private ClientBuilder createBuilder() {
-        return ViewstampClient.builder().endpoints("a:1").environment(loop, cluster);
-    }
-
     private ViewstampClient createClient(Executor executor) {
-        return createBuilder().callbackExecutor(executor).build();
+        return cluster.createPooledBuilder().callbackExecutor(executor).build();
     }
 
     private void runCallback(String event) {
@@ -107,6 +103,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         grants = a.take(WATCH_GRANTS);
         a.takeCommand(JOIN_SHARD_SET)
                 .respond(CommandResult.newBuilder().setMembership(ShardMembershipInfo.getDefaultInstance()));
+        cluster.confirmsGrantStreams = true;
         waitUntil(joined::isDone);
         for (int shard = 0; shard < shardCount; shard++) {
             grants.respond(createGrant("s/" + shard, 10, false));
@@ -135,9 +132,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                     .as("wait after events=%s", events)
                     .isLessThan(timeout);
-            // No node answers the stream of grants that the client reopens after 60 s, so it may move to another
-            // member.
-            for (Exchange write : cluster.takeFromAllNodes(Request.BodyCase.WRITE)) {
+            for (Exchange write : a.takeWrites()) {
                 if (write.getCommand().hasResign()) {
                     events.add("resigned " + write.getCommand().getResign().getElection());
                 } else if (write.getCommand().hasCloseSession()) {

@@ -80,10 +80,7 @@ class ExitInCallbackTest {
         }
 
         private void runUntilExit(String closedFirst) throws InterruptedException {
-            ViewstampClient pooledClient = ViewstampClient.builder()
-                    .endpoints("a:1")
-                    .environment(loop, cluster)
-                    .build();
+            ViewstampClient pooledClient = cluster.createPooledBuilder().build();
             Session session = cluster.openSession(pooledClient.getNamespace(ScriptedCluster.NAMESPACE), 9000);
             CompletableFuture<ShardMembership> joined = session.joinShardSetAsync(
                     "s", 1, "worker", ShardOptions.defaults().withForcedRelease(false), this);

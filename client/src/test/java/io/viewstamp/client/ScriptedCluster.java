@@ -12,6 +12,7 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.RenewSessionsResponse;
@@ -54,6 +55,9 @@ final class ScriptedCluster implements Transport {
 
     long lastProcessNumber;
     boolean renewsSessions = true;
+
+    /** While true, nodes answer each new stream of grants with an empty update. A client reopens an idle one after 60 s. */
+    boolean confirmsGrantStreams;
 
     long nextClientId = 100;
 
@@ -138,11 +142,15 @@ final class ScriptedCluster implements Transport {
     }
 
     ClientBuilder createBuilder() {
+        return createPooledBuilder().endpoints("a:1,b:1,c:1").directExecutor();
+    }
+
+    /** The client runs its callbacks on real threads, and knows only node a at first. */
+    ClientBuilder createPooledBuilder() {
         return ViewstampClient.builder()
-                .endpoints("a:1,b:1,c:1")
+                .endpoints("a:1")
                 .environment(loop, this)
-                .random(new ZeroPhaseRandom())
-                .directExecutor();
+                .random(new ZeroPhaseRandom());
     }
 
     Session openSession(Namespace namespace, long ttlMillis) {
@@ -300,6 +308,8 @@ final class ScriptedCluster implements Transport {
                 return Response.newBuilder().setWrite(CommandResult.newBuilder().setClientId(nextClientId++));
             } else if (request.getAdmin().hasAllocateProcessNumber() && hasCatalog) {
                 return Response.newBuilder().setAdmin(AdminResponse.newBuilder().setProcessNumber(++lastProcessNumber));
+            } else if (request.hasWatchGrants() && confirmsGrantStreams) {
+                return Response.newBuilder().setWatchGrants(GrantsUpdate.getDefaultInstance());
             } else if (request.hasRenewSessions() && renewsSessions) {
                 return Response.newBuilder()
                         .setRenewSessions(RenewSessionsResponse.newBuilder()
