@@ -18,7 +18,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [`isHandoff()` was true after the shard had moved](handoff-reported-after-move.md)
 - [One join replaced a set whose sessions had expired](join-replaces-shard-set.md)
 - [Every new node warned that it had the wrong seeds](join-warns-about-seeds.md)
+- [No standby was rebuilt while workers kept joining](joins-stop-standbys.md)
 - [A loss waited for a thread of the executor](loss-waits-for-executor.md)
+- [With `--max-shards`, ownerless shards waited for the preparations of others](maximum-blocks-ownerless-shards.md)
 - [Empty nodes joined a cluster that was not among their seeds](new-cluster-joins-old-one.md)
 - [Only 32 equally loaded workers are compared](only-32-workers-are-compared.md)
 - [A pause of `shards join` moved a shard that its command still ran](pause-at-release.md)
@@ -27,8 +29,10 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A predecessor displaced its successor](predecessor-displaces-successor.md)
 - [Two processes replaced each other in different sets](predecessor-wins-second-set.md)
 - [The next session's preparation delayed a release, and the last one's discard followed an acquisition](preparation-delays-release.md)
+- [Probation ended although its trial preparation had not succeeded](probation-ends-without-success.md)
 - [One shard that could not be prepared kept a new worker idle](probation-repeats-failing-shard.md)
 - [A process whose first join was not answered was refused as its own predecessor](process-replaced-by-itself.md)
+- [A failed owner's shards bypassed their standbys if their moves were queued](queued-move-bypasses-standby.md)
 - [Shards moved before their `onReleased` had started](queued-shards-move-unannounced.md)
 - [A predecessor whose concurrent first join was refused displaced its successor](refused-concurrent-join-displaces-successor.md)
 - [A refused join consumed the client's first join](refused-join-consumes-first-join.md)
@@ -37,9 +41,12 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A restart takes a minute after joins and leaves of a large shard set](replay-of-shard-entries.md)
 - [A restart of the nodes extended a reservation](reservation-restarts-with-nodes.md)
 - [A resignation inside a shard callback waited for itself](resign-in-shard-callback-blocks.md)
+- [`resign()` did not move a shard of a balanced set](resigned-shard-returns.md)
+- [A restarted worker lost its shards to their standbys](restart-loses-shards-to-standbys.md)
 - [Java's `runWorker` held a callback thread for each stopping handler](run-worker-blocks-executor.md)
 - [A scale-in stalls the namespace](scale-in-stalls-namespace.md)
 - [Shards stayed unowned or did not return, and an earlier count was refused](shard-assignment-gaps.md)
+- [Releases of just under 100 ms made a warm leave slow](short-releases-slow-a-leave.md)
 - [A successor's lower maximum left its predecessor's shards unowned](successor-maximum-unowns-shards.md)
 - [Two processes replaced each other in different namespaces](takeover-across-namespaces.md)
 - [A changed shard count gave a hashed key two owners](undeclared-key-hashing.md)

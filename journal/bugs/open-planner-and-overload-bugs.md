@@ -8,14 +8,7 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | Bug | Cause | Test |
 |---|---|---|
 | After a failed deploy, a session expiry ends the surviving worker | `Takeovers.tryReinstate` leaves the successor's identity in `Worker.process`. | `UnservedShardsTest.reinstatedPredecessorJoinsAgainAfterItsSessionExpires` |
-| With `--max-shards`, ownerless shards can wait for other shards' preparations | The planner compares the maximum with assigned shards, and `ShardHandoffs` with owned ones. | `UnservedShardsTest.ownerlessShardsDoNotWaitForOtherPreparationsAtTheMaximum` |
-| `resign()` does not move a shard of a balanced set | `PlacementRules.offerToOtherWorker` requires a spread that is no less even. | `UnservedShardsTest.declinedShardMovesInABalancedSet` |
 | Beside an agent, a crash-looping worker does not back off | `ManagedShardSet.removeMember` records a crash only after the successor's join. A proof of exit precedes that. | `ShardMovesTest.crashLoopWithProofsOfExitBacksOff` |
-| Shards whose moves are queued bypass their standbys when the owner fails | `PlacementRules.moveToStandby` overrides only an assignee whose preparation has started. | `ShardMovesTest.failedOwnersShardsGoToTheirStandbysAlthoughTheirMovesAreQueued` |
-| A quickly restarted worker loses its reserved shards to standbys | `PlacementRules.moveToStandby` also overrides the former owner's successor, and records no former worker. | `ShardMovesTest.restartedWorkerGetsItsReservedShardsAlthoughTheyHaveStandbys` |
-| Standbys are not rebuilt while workers keep joining | `SetPlanner` builds standbys only outside the join window. | `ShardMovesTest.standbysAreRebuiltWhileAWorkerKeepsJoining` |
-| A worker whose preparations fail slowly is asked for its whole share | `WorkerTable` ends probation by a timer, not by a success. | `ShardMovesTest.workerWhosePreparationsFailSlowlyIsAskedForOneShardAtATime` |
-| Releases of just under 100 ms make a warm leave slow | `ReleasePacer` raises its quota only after a round of over 100 ms. | `ShardMovesTest.leaveWithPreparedStandbysAndShortReleasesEndsWithinEightSeconds` |
 | `--max-moves` does not limit a takeover without preparations | `Takeovers.startTakeover` tells the predecessor at once, which then releases everything. | `ShardMovesTest.moveLimitBoundsATakeoverWithoutPreparations` |
 | Loads that all drop to 0 unbalance a set | The averages reach 0 at different times, and `ShardLoads` keeps the ratios of the last remainders. | `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing` |
 | A few nearly idle shards crowd all others onto one worker | Loads are relative to the present mean, so `LoadShares` counts each active shard as oversized. | `LoadChangeTest.shardsWithoutLoadStayBesideThreeNearlyIdleOnes` |

@@ -174,6 +174,9 @@ public final class FeatureLevel {
     /** Members of a shard set have different counts only if all have declared that they hash no keys. */
     public static final int SINGLE_JOIN_COUNT = 5;
 
+    /** A worker's probation lasts until its preparations have ended. */
+    public static final int PROBATION_TRIALS = 5;
+
     /** The command resign_shards. A shard that is resigned for its deadline is granted again by the same entry. */
     public static final int BATCHED_RESIGNATIONS = 5;
 

@@ -1,12 +1,14 @@
 package io.viewstamp.statemachine.planner;
 
 import io.viewstamp.statemachine.shards.Worker.Availability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedCollection;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Places free shards, and evens out the shard counts per weight. Each move takes logarithmic time. */
@@ -39,7 +41,8 @@ final class CountBalancer {
         int placedCount = 0;
         for (int indexLimit : order.getIndexLimits().reversed()) {
             int minIndex = Objects.requireNonNullElse(order.getIndexLimits().lower(indexLimit), 0);
-            if (indexes.isEmpty() || order.findReceiver(minIndex, minAvailability) == null) {
+            if (indexes.isEmpty()
+                    || (order.findReceiver(minIndex, minAvailability) == null && placement.handoffs.isEmpty())) {
                 continue;
             }
             List<PlannedShard> shards = new ArrayList<>();
@@ -54,6 +57,7 @@ final class CountBalancer {
             for (PlannedShard shard : shards) {
                 if (receiver == null || !canJoinBatch(receiver, batchedCount)) {
                     receiver = order.findReceiver(shard.index, minAvailability);
+                    receiver = receiver == null ? reclaimCapacity(shard, minAvailability) : receiver;
                     batchedCount = 0;
                 }
                 if (receiver == null) {
@@ -65,6 +69,20 @@ final class CountBalancer {
             }
         }
         return placedCount;
+    }
+
+    /**
+     * Returns a receiver for the free {@code shard} whose capacity a handoff has taken, or null. That handoff is cancelled
+     * if possible. Otherwise it ends at the latest when {@code shard} has no owner.
+     */
+    private @Nullable PlannedWorker reclaimCapacity(PlannedShard shard, Availability minAvailability) {
+        Predicate<PlannedWorker> isEligible = worker -> worker.isAtLeast(minAvailability) && worker.accepts(shard);
+        LimitedHandoffs.Handoff handoff = placement.handoffs.findCancellableHandoff(isEligible);
+        if (handoff == null) {
+            return placement.handoffs.findReleasingWorker(isEligible);
+        }
+        placement.assign(handoff.shard(), handoff.owner());
+        return handoff.receiver();
     }
 
     /**
@@ -119,16 +137,30 @@ final class CountBalancer {
     }
 
     /**
-     * Moves one shard to a {@code receiver} on probation, if that lowers the cost. Successive calls select different shards,
-     * because the cause of the failures may be a shard and not the worker.
+     * Selects the one shard that a {@code receiver} on probation prepares or acquires: one that already waits for it, or else
+     * one whose move lowers the cost. Successive calls select different shards, because the cause of the failures may be a
+     * shard and not the worker.
      */
-    void moveProbationShard(PlannedWorker receiver) {
-        PlannedWorker donor = findGainfulDonor(receiver);
-        if (donor != null) {
-            double fraction = (Byte.toUnsignedInt(receiver.probationMoveCount++) * INVERSE_GOLDEN_RATIO) % 1;
-            int index = donor.shards.findMovableIndex(receiver.getIndexLimit(), fraction);
-            placement.assign(placement.shards.get(index), receiver);
+    void selectTrialShard(PlannedWorker receiver) {
+        double fraction = (Byte.toUnsignedInt(receiver.trialCount) * INVERSE_GOLDEN_RATIO) % 1;
+        IntArrayList waitingIndexes = new IntArrayList();
+        receiver.shards.forEachIndex(index -> {
+            PlannedShard shard = placement.shards.get(index);
+            if (shard.isServed() && !shard.isSettled() && !shard.view.hasPreparation(receiver.getId())) {
+                waitingIndexes.add(index);
+            }
+        });
+        if (waitingIndexes.isEmpty()) {
+            PlannedWorker donor = findGainfulDonor(receiver);
+            if (donor == null) {
+                return;
+            }
+            receiver.trialIndex = donor.shards.findMovableIndex(receiver.getIndexLimit(), fraction);
+        } else {
+            receiver.trialIndex = waitingIndexes.getInt((int) (fraction * waitingIndexes.size()));
         }
+        receiver.trialCount++;
+        placement.assign(placement.shards.get(receiver.trialIndex), receiver);
     }
 
     /** Returns the best donor, if the move of one shard from it to {@code receiver} lowers the cost. */

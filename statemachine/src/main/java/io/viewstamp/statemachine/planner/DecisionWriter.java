@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the intended assignee of each shard into decisions. An owned shard moves in steps: it waits for the {@link
  * MoveLimit}, its assignee prepares it, the {@link ReleasePacer} selects it, and its owner is asked to release it. An
- * assignee that does not prepare skips the two middle steps, and a shard without an owner skips all.
+ * assignee that does not prepare skips the two middle steps, and a shard without an owner skips all. So does a
+ * shard whose owner needs its capacity for one without an owner.
  */
 final class DecisionWriter {
     /** Bounds the time for which one call occupies the event loop. */
@@ -118,8 +119,16 @@ final class DecisionWriter {
         }
     }
 
-    /** Adds the releases of prepared shards that are due, and returns the time of the next ones. */
+    /** Adds the releases that are due, and returns the time of the next ones. */
     long addReleases(long nowMillis, int maxCount, List<ShardDecision> decisions) {
+        for (PlannedShard shard : placement.handoffs.listBlockingShards(placement.shards)) {
+            if (decisions.size() >= maxCount) {
+                return nowMillis;
+            }
+            limit.removeWaitingShard(shard);
+            pacer.setReady(shard, false);
+            addDecision(shard, Step.RELEASE, listKeptStandbys(shard), decisions);
+        }
         for (PlannedShard shard : pacer.selectReleases(nowMillis, maxCount - decisions.size())) {
             addDecision(shard, Step.RELEASE, listKeptStandbys(shard), decisions);
         }
@@ -127,7 +136,7 @@ final class DecisionWriter {
     }
 
     /** Adds the decisions that build or replace standbys, and returns the time of the next ones. */
-    long addStandbys(long nowMillis, boolean hasMixedVersions, int maxCount, List<ShardDecision> decisions) {
+    long addStandbys(long nowMillis, Standbys.Scope scope, int maxCount, List<ShardDecision> decisions) {
         if (standbys == null) {
             return SetPlanner.NEVER;
         }
@@ -137,7 +146,7 @@ final class DecisionWriter {
         boolean isReleasing = pacer.isActive(nowMillis);
         int maxReviewCount = isReleasing ? MAX_STANDBY_REVIEWS_PER_INTERVAL : MAX_STANDBY_REVIEWS_PER_CALL;
         nextStandbyIntervalMillis = isReleasing ? nowMillis + STANDBY_INTERVAL_MILLIS : nowMillis;
-        standbys.deferSpreading(hasMixedVersions);
+        standbys.setScope(scope);
         standbys.markDueShards(nowMillis);
         for (int count = 0; count < maxReviewCount && decisions.size() < maxCount; count++) {
             // The view of a completed move starts the next call.
@@ -161,7 +170,9 @@ final class DecisionWriter {
         boolean isPrepared = shard.view.isPrepared(shard.getAssigneeId());
         Step step;
         limit.removeWaitingShard(shard);
-        if (shard.isSettled() || (assignee == null && canPredecessorKeep(shard))) {
+        if (shard.isSettled()
+                || (assignee == null && canPredecessorKeep(shard))
+                || (shard.view.ownerId() == 0 && placement.declines.isGrantDelayed(shard))) {
             step = Step.NONE;
         } else if (shard.view.ownerId() == 0 || shard.isReleasing() || assignee == null) {
             step = Step.RELEASE;
@@ -190,9 +201,11 @@ final class DecisionWriter {
                 && worker.isAtLeast(Availability.BACKING_OFF);
     }
 
-    /** The state machine starts no preparation on a worker that is backing off. */
+    /** A worker that is backing off starts no preparation, and one on probation only its trial, unless the owner leaves. */
     private static boolean canPrepare(PlannedWorker worker, PlannedShard shard) {
-        return worker.isAtLeast(Availability.PROBATION) || shard.view.hasPreparation(worker.getId());
+        boolean isAllowedOnProbation = shard.index == worker.trialIndex || shard.view.isOwnerLeaving();
+        return worker.isAtLeast(isAllowedOnProbation ? Availability.PROBATION : Availability.AVAILABLE)
+                || shard.view.hasPreparation(worker.getId());
     }
 
     private void addDecision(PlannedShard shard, Step step, List<Long> standbyIds, List<ShardDecision> decisions) {

@@ -40,6 +40,11 @@ final class JoinWindow {
         return nowMillis < endMillis;
     }
 
+    /** Returns true while the window is open in which the set has got its first member. */
+    boolean isColdStart(long nowMillis) {
+        return isOpen(nowMillis) && placementDelayEndMillis != Long.MIN_VALUE;
+    }
+
     boolean delaysPlacement(long nowMillis) {
         return isOpen(nowMillis) && nowMillis < placementDelayEndMillis;
     }

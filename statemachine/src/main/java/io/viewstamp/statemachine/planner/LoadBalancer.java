@@ -324,6 +324,7 @@ final class LoadBalancer {
         private boolean isMovable(PlannedShard shard) {
             return (shard.isSettled() || movedShards.contains(shard))
                     && !shard.isFixed()
+                    && !placement.declines.isDeclined(shard)
                     && shard.index < moveTimesMillis.length
                     && Integer.toUnsignedLong((int) nowMillis - moveTimesMillis[shard.index]) >= SHARD_COOLDOWN_MILLIS;
         }

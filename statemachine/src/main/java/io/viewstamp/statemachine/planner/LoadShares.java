@@ -70,7 +70,7 @@ final class LoadShares {
     }
 
     private static boolean mayGrow(PlannedWorker worker) {
-        return worker.acceptsMoves() && worker.hasCapacity();
+        return worker.acceptsMoves() && worker.isBelowMaximum();
     }
 
     /** Leaves out the workers that pins keep above their share, or limits below it. Each exclusion changes the shares. */

@@ -23,6 +23,10 @@ final class Placement {
     final WorkerOrder order = new WorkerOrder();
     final List<PlannedShard> shards = new ArrayList<>();
 
+    // Most sets need neither of these, and share an empty instance.
+    LimitedHandoffs handoffs = LimitedHandoffs.EMPTY;
+    DeclinedShards declines = DeclinedShards.EMPTY;
+
     /** The shards without an assignee, except for those in {@link #failedIndexes}. */
     final BitSet freeIndexes = new BitSet();
 
@@ -75,6 +79,13 @@ final class Placement {
         return workers.get(id);
     }
 
+    /** Returns the worker of the owner of {@code shard}. */
+    @Nullable
+    PlannedWorker findOwner(PlannedShard shard) {
+        long id = shard.view.getOwnerWorkerId();
+        return id == shard.getAssigneeId() ? shard.assignee : findWorker(id);
+    }
+
     Collection<PlannedWorker> getWorkers() {
         return workers.values();
     }
@@ -82,6 +93,7 @@ final class Placement {
     PlannedWorker addWorker(WorkerView view) {
         PlannedWorker worker = new PlannedWorker(view, order);
         workers.put(view.id(), worker);
+        trackMaximum(worker);
         totalWeight += getSharedWeight(view);
         order.addWorker(worker);
         PlannedWorker earlier = linkedWorkers.put(view.key(), worker);
@@ -115,6 +127,19 @@ final class Placement {
             worker.setView(view);
             order.addWorker(worker);
         }
+        trackMaximum(worker);
+    }
+
+    private void trackMaximum(PlannedWorker worker) {
+        if (worker.hasMaximum() && handoffs.equals(LimitedHandoffs.EMPTY)) {
+            handoffs = new LimitedHandoffs();
+        }
+    }
+
+    /** The caller must then call {@link #place}. */
+    void recordDecline(PlannedShard shard, long nowMillis) {
+        declines = declines.equals(DeclinedShards.EMPTY) ? new DeclinedShards() : declines;
+        declines.recordDecline(shard.index, nowMillis);
     }
 
     void removeWorker(PlannedWorker worker) {
@@ -178,8 +203,8 @@ final class Placement {
             formerWorkerIds.forEach(id -> getWorker(id).formerIndexes.add(shard.index));
         }
         shard.assignee = assignee;
-        boolean isUnchanged =
-                previous != null && previous.equals(assignee) && shard.tier == ShardTiers.computeTier(shard);
+        int tier = ShardTiers.computeTier(shard, declines.isDeclined(shard));
+        boolean isUnchanged = previous != null && previous.equals(assignee) && shard.tier == tier;
         if (previous != null && !isUnchanged) {
             previous.total.addShards(-1);
             previous.shards.remove(shard);
@@ -187,11 +212,21 @@ final class Placement {
         }
         if (assignee != null && !isUnchanged) {
             assignee.total.addShards(1);
-            assignee.shards.add(shard);
+            assignee.shards.add(shard, tier);
             assignee.assignedLoad += shard.load;
         }
+        handoffs.updateShard(shard, findOwner(shard));
         if (shard.isFixed()) {
             setMoveSource(shard, findWorker(shard.view.request().moveSourceId()));
+        } else if (shard.isReadyForGrant()) {
+            // The shard returns to that worker after the grant, so balancing must not give it another one.
+            setMoveSource(
+                    shard,
+                    formerWorkerIds.stream()
+                            .map(this::getWorker)
+                            .filter(worker -> worker.isAtLeast(Availability.AVAILABLE))
+                            .findFirst()
+                            .orElse(null));
         }
         boolean isFree = assignee == null && shard.index < shardCount;
         freeIndexes.set(shard.index, isFree && !shard.view.hasFailed());

@@ -2,7 +2,9 @@ package io.viewstamp.statemachine.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,8 +20,35 @@ final class PlacementRules {
 
     private final Placement placement;
 
+    /** The ownerless shards that a prepared standby gets before an unprepared assignee. */
+    private final BitSet failoverIndexes = new BitSet(0);
+
     PlacementRules(Placement placement) {
         this.placement = placement;
+    }
+
+    /** Call this after {@code shard} has got a new view, and the placement that follows from it. */
+    void onViewChanged(PlannedShard shard, ShardView formerView) {
+        if (shard.view.ownerId() != 0) {
+            failoverIndexes.clear(shard.index);
+        } else if (formerView.ownerId() != 0 || formerView.equals(ShardView.UNASSIGNED)) {
+            failoverIndexes.set(shard.index, !isReservedForAssignee(shard, formerView));
+        }
+    }
+
+    /**
+     * Returns true if the assignee of {@code shard}, which has just lost its owner, is its decided successor, that owner
+     * itself, or that owner's worker with a rejoin timeout. A new planner knows no owner, and assumes the last case.
+     */
+    private static boolean isReservedForAssignee(PlannedShard shard, ShardView formerView) {
+        PlannedWorker assignee = shard.assignee;
+        if (assignee == null) {
+            return false;
+        }
+        long memberId = assignee.view.memberId();
+        return (memberId != 0 && (memberId == shard.view.successorId() || memberId == formerView.ownerId()))
+                || (assignee.view.hasRejoinTimeout()
+                        && (formerView.ownerId() == 0 || formerView.getOwnerWorkerId() == assignee.getId()));
     }
 
     void reviewShard(PlannedShard shard) {
@@ -47,6 +76,7 @@ final class PlacementRules {
                 .intStream()
                 .sorted()
                 .mapToObj(placement.shards::get)
+                .filter(shard -> !worker.equals(shard.moveSource))
                 .sorted(Comparator.comparingInt(shard -> shard.formerWorkerIds.indexOf(worker.getId())))
                 .toList();
         long load = worker.getLoad();
@@ -75,25 +105,24 @@ final class PlacementRules {
             // A reservation does not cover a shard that the worker was only preparing.
             case RESERVED -> !shard.isServed() || shard.view.getOwnerWorkerId() == worker.getId();
             // One failed preparation cancels no other, and a predecessor keeps its shards until the next attempt.
-            case BACKING_OFF -> isServedByWorker(shard, worker) || shard.view.hasPreparation(worker.getId());
+            case BACKING_OFF -> worker.isServing(shard) || shard.view.hasPreparation(worker.getId());
             case STUCK -> shard.isSettled();
             case UNAVAILABLE -> false;
         };
         if (!worker.accepts(shard) || (!keepsShard && isCancelledHandoff(shard, worker))) {
             placement.assign(shard, null);
         } else if (!keepsShard) {
-            Stream<Long> earlierIds = shard.formerWorkerIds.stream().limit(MAX_FORMER_WORKERS - 1);
-            placement.place(
-                    shard,
-                    null,
-                    Stream.concat(earlierIds, Stream.of(worker.getId()))
-                            .distinct()
-                            .toList());
+            placement.assign(shard, null);
+            addFormerWorker(shard, worker);
         }
     }
 
-    private static boolean isServedByWorker(PlannedShard shard, PlannedWorker worker) {
-        return shard.isServed() && !shard.view.isOwnerLeaving() && shard.view.getOwnerWorkerId() == worker.getId();
+    private void addFormerWorker(PlannedShard shard, PlannedWorker worker) {
+        Stream<Long> earlierIds = shard.formerWorkerIds.stream().limit(MAX_FORMER_WORKERS - 1);
+        placement.place(
+                shard,
+                shard.assignee,
+                Stream.concat(earlierIds, Stream.of(worker.getId())).distinct().toList());
     }
 
     /** Returns true if {@code worker} was only the successor of a shard, and so does not get it back later. */
@@ -103,29 +132,37 @@ final class PlacementRules {
 
     /** A cancelled handoff leaves the shard with its owner, or with the successor of that owner's instance id. */
     private void returnToOwner(PlannedShard shard) {
-        PlannedWorker owner = shard.assignee == null ? placement.findWorker(shard.view.getOwnerWorkerId()) : null;
-        if (owner != null
-                && isServedByWorker(shard, owner)
-                && owner.isAtLeast(
-                        shard.view.ownerId() == owner.view.memberId() ? Availability.STUCK : Availability.BACKING_OFF)
-                && owner.hasCapacity()
-                && owner.accepts(shard)) {
+        PlannedWorker owner = shard.assignee == null ? placement.findOwner(shard) : null;
+        if (owner != null && owner.canKeep(shard)) {
             placement.assign(shard, owner);
         }
     }
 
-    /** Gives a standby a shard that has no assignee, or that has lost its owner before the assignee has prepared it. */
+    /**
+     * Gives a standby a shard that has no assignee, or that has lost its owner before the assignee has prepared it. That
+     * assignee gets it from the standby later.
+     */
     private void moveToStandby(PlannedShard shard) {
-        long assigneeId = shard.getAssigneeId();
-        boolean isPreparing = shard.view.hasPreparation(assigneeId) && !shard.view.isPrepared(assigneeId);
-        if (shard.assignee != null && (shard.view.ownerId() != 0 || !isPreparing || shard.isFixed())) {
+        PlannedWorker assignee = shard.assignee;
+        if (assignee != null && (!failoverIndexes.get(shard.index) || shard.isReadyForGrant() || shard.isFixed())) {
             return;
         }
         PlannedWorker standby = findStandby(shard, true);
-        standby = standby == null && shard.assignee == null ? findStandby(shard, false) : standby;
+        standby = standby == null && assignee == null ? findStandby(shard, false) : standby;
         if (standby != null && !(shard.isServed() && hasWaitingReceiver(shard, standby))) {
-            placement.assign(shard, standby);
+            assignToStandby(shard, standby);
+            if (assignee != null) {
+                addFormerWorker(shard, assignee);
+            }
         }
+    }
+
+    private void assignToStandby(PlannedShard shard, PlannedWorker standby) {
+        if (!standby.hasCapacity()) {
+            LimitedHandoffs.Handoff handoff = requireNonNull(placement.handoffs.findCancellableHandoff(standby));
+            placement.assign(handoff.shard(), handoff.owner());
+        }
+        placement.assign(shard, standby);
     }
 
     private @Nullable PlannedWorker findStandby(PlannedShard shard, boolean isPrepared) {
@@ -134,8 +171,8 @@ final class PlacementRules {
             if (worker != null
                     && shard.view.isPrepared(id) == isPrepared
                     && worker.isAtLeast(shard.view.hasFailed() ? Availability.PROBATION : Availability.BACKING_OFF)
-                    && worker.hasCapacity()
-                    && worker.accepts(shard)) {
+                    && worker.accepts(shard)
+                    && (worker.hasCapacity() || placement.handoffs.findCancellableHandoff(worker) != null)) {
                 return worker;
             }
         }
@@ -163,12 +200,15 @@ final class PlacementRules {
     }
 
     private void returnToFormerWorker(PlannedShard shard) {
+        if (shard.isReadyForGrant()) {
+            return;
+        }
         for (long id : shard.formerWorkerIds) {
             PlannedWorker worker = requireNonNull(placement.findWorker(id));
             if (!worker.isAtLeast(Availability.AVAILABLE)) {
                 continue;
             }
-            if (worker.hasCapacity() && worker.accepts(shard) && !shard.isFixed()) {
+            if (worker.hasCapacityFor(shard) && !shard.isFixed()) {
                 placement.assign(shard, worker);
                 return;
             }
@@ -176,14 +216,17 @@ final class PlacementRules {
         }
     }
 
-    /** Moves a shard that its assignee has declined, if another worker can take it without a less even spread. */
+    /** Moves a shard that its assignee has declined, if another worker can take it. Balancing then moves another one back. */
     private void offerToOtherWorker(PlannedShard shard) {
         PlannedWorker donor = shard.assignee;
         if (donor == null || donor.getId() != shard.view.assigneeId() || shard.isFixed()) {
             return;
         }
-        PlannedWorker receiver = placement.order.findReceiver(shard.index, Availability.AVAILABLE);
-        if (receiver != null && WorkerOrder.evaluateMove(donor, receiver) <= 0) {
+        PlannedWorker standby = findStandby(shard, true);
+        PlannedWorker receiver = placement.order.findOtherReceiver(shard.index, donor);
+        if (standby != null) {
+            assignToStandby(shard, standby);
+        } else if (receiver != null) {
             placement.assign(shard, receiver);
         }
     }

@@ -86,6 +86,11 @@ final class PlannedShard {
         return view.ownerId() != 0 && !isReleasing();
     }
 
+    /** Returns true if the shard has no owner, and its assignee has prepared it. */
+    boolean isReadyForGrant() {
+        return view.ownerId() == 0 && view.isPrepared(getAssigneeId());
+    }
+
     /** Returns the workers that have a preparation once the pending decision is applied. */
     List<Long> listPreparingIds() {
         return pendingDecision == null ? view.getPreparingIds() : pendingDecision.getPreparingWorkerIdsList();

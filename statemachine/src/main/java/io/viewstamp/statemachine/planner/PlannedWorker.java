@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.planner;
 
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
@@ -29,8 +30,11 @@ final class PlannedWorker {
     /** The sum of the loads of {@link #shards}. */
     long assignedLoad;
 
-    /** The load that an operator has moved away, minus that moved here. Balancing does not compensate for it. */
+    /** The load that an operator or a failover has moved away, minus that moved here. Balancing does not compensate for it. */
     long moveOffset;
+
+    /** Set by {@link LimitedHandoffs}: the shards that the worker owns and that are not assigned to it. */
+    int outgoingCount;
 
     final ImbalanceTimer imbalanceTimer = new ImbalanceTimer();
 
@@ -49,8 +53,11 @@ final class PlannedWorker {
     /** Set by {@link Rollout}: the worker is new, and waits for the shards of one that leaves. */
     boolean awaitsLeave;
 
-    /** The number of calls of {@link CountBalancer#moveProbationShard} that have moved one. It may overflow. */
-    byte probationMoveCount;
+    /** The number of shards that {@link CountBalancer#selectTrialShard} has selected. It may overflow. */
+    byte trialCount;
+
+    /** The shard that the worker may prepare on probation, or {@link ShardTiers#NONE}. */
+    int trialIndex = ShardTiers.NONE;
 
     /** Null while {@link WorkerOrder} has not ranked the worker. */
     WorkerOrder.@Nullable Rank rank;
@@ -108,8 +115,39 @@ final class PlannedWorker {
         return view.capacity().acceptedShardCount();
     }
 
-    boolean hasCapacity() {
+    boolean hasMaximum() {
+        return getMaxShards() < Limits.MAX_SHARD_COUNT;
+    }
+
+    /** Returns true if the worker has capacity once all handoffs have ended. */
+    boolean isBelowMaximum() {
         return shards.getCount() < getMaxShards();
+    }
+
+    /** Returns the number of further shards that the worker can be granted without a release. */
+    int getFreeCapacity() {
+        return getMaxShards() - shards.getCount() - outgoingCount;
+    }
+
+    boolean hasCapacity() {
+        return getFreeCapacity() > 0;
+    }
+
+    /** As {@link #hasCapacity}, except that an outgoing {@code shard} needs none to stay. */
+    boolean hasCapacityFor(PlannedShard shard) {
+        return accepts(shard) && (isServing(shard) ? isBelowMaximum() : hasCapacity());
+    }
+
+    /** Returns true if the worker's member, or a predecessor that is not leaving, owns {@code shard} and may keep it. */
+    boolean isServing(PlannedShard shard) {
+        return shard.isServed() && !shard.view.isOwnerLeaving() && shard.view.getOwnerWorkerId() == getId();
+    }
+
+    /** Returns true if {@code shard}, which is not assigned to this worker, can be assigned to it without a release. */
+    boolean canKeep(PlannedShard shard) {
+        return isServing(shard)
+                && isAtLeast(shard.view.ownerId() == view.memberId() ? Availability.STUCK : Availability.BACKING_OFF)
+                && hasCapacityFor(shard);
     }
 
     boolean accepts(PlannedShard shard) {

@@ -20,6 +20,12 @@ final class ReleasePacer {
     /** A pause as long as the round follows it, up to this time. The routers' updates then precede the next releases. */
     private static final long MAX_PAUSE_MILLIS = 10;
 
+    /** If a round of the least quota takes longer, the next one has that quota once per this time. */
+    private static final long TARGET_ROUND_MILLIS = 20;
+
+    /** A larger round that takes this many times as long as one of the least quota shows that its releases queue. */
+    private static final double MAX_ROUND_GROWTH = 1.5;
+
     /** A worker's quota per round is at least its ready shards divided by this. */
     private static final int MAX_ROUND_COUNT = 256;
 
@@ -36,6 +42,14 @@ final class ReleasePacer {
     /** Doubles with each round that times out, because slow releases are bound by the application and not by queues. */
     private int slowReleaseQuota = 1;
 
+    /** Multiplies {@link #backlogQuota} while releases are slow but run in parallel, so that they keep its rate. */
+    private int quotaFactor = 1;
+
+    /** The duration of the last round with the least quota, or 0 after a timeout. */
+    private long baseRoundMillis;
+
+    private long roundTimeoutMillis;
+
     /** Never falls while shards are ready, so that their number falls linearly. */
     private int backlogQuota = 1;
 
@@ -49,8 +63,7 @@ final class ReleasePacer {
 
     /** Returns true if shards are ready, or the last round has neither ended nor timed out. */
     boolean isActive(long nowMillis) {
-        return !readyShards.isEmpty()
-                || (!releasingIndexes.isEmpty() && nowMillis < roundStartMillis + ROUND_TIMEOUT_MILLIS);
+        return !readyShards.isEmpty() || (!releasingIndexes.isEmpty() && nowMillis < roundTimeoutMillis);
     }
 
     void onReleaseEnded(int index) {
@@ -61,13 +74,20 @@ final class ReleasePacer {
     List<PlannedShard> selectReleases(long nowMillis, int maxCount) {
         if (releasingIndexes.isEmpty() && pauseEndMillis == SetPlanner.NEVER) {
             pauseEndMillis = nowMillis + Math.min(nowMillis - roundStartMillis, MAX_PAUSE_MILLIS);
+            updateQuotaFactor(nowMillis - roundStartMillis);
         }
         if (readyShards.isEmpty() || maxCount == 0 || nowMillis < getNextRoundMillis()) {
             return List.of();
         }
-        slowReleaseQuota = releasingIndexes.isEmpty() ? 1 : Math.min(2 * slowReleaseQuota, maxCount);
+        if (releasingIndexes.isEmpty()) {
+            slowReleaseQuota = 1;
+        } else {
+            slowReleaseQuota = Math.min(2 * slowReleaseQuota, maxCount);
+            quotaFactor = 1;
+            baseRoundMillis = 0;
+        }
         backlogQuota = Math.max(backlogQuota, Math.ceilDiv(findLargestBacklog(), MAX_ROUND_COUNT));
-        int quota = Math.max(slowReleaseQuota, backlogQuota);
+        int quota = Math.max(slowReleaseQuota, backlogQuota * quotaFactor);
         Long2IntOpenHashMap countsByOwner = new Long2IntOpenHashMap();
         Long2IntOpenHashMap countsBySuccessor = new Long2IntOpenHashMap();
         List<PlannedShard> selected = new ArrayList<>();
@@ -84,6 +104,8 @@ final class ReleasePacer {
         }
         selected.forEach(readyShards::remove);
         roundStartMillis = nowMillis;
+        // Serial releases must end within the timeout, which would double their queue.
+        roundTimeoutMillis = nowMillis + ROUND_TIMEOUT_MILLIS + (quotaFactor - 1) * baseRoundMillis;
         pauseEndMillis = SetPlanner.NEVER;
         if (readyShards.isEmpty()) {
             // A hash set keeps the largest table that it ever had.
@@ -91,6 +113,15 @@ final class ReleasePacer {
             backlogQuota = 1;
         }
         return selected;
+    }
+
+    private void updateQuotaFactor(long roundMillis) {
+        if (quotaFactor == 1 && slowReleaseQuota == 1) {
+            baseRoundMillis = Math.min(roundMillis, ROUND_TIMEOUT_MILLIS);
+        }
+        quotaFactor = readyShards.isEmpty() || roundMillis > MAX_ROUND_GROWTH * baseRoundMillis
+                ? 1
+                : (int) Math.max(1, Math.ceilDiv(Math.min(roundMillis, baseRoundMillis), TARGET_ROUND_MILLIS));
     }
 
     private int findLargestBacklog() {
@@ -109,6 +140,6 @@ final class ReleasePacer {
         if (readyShards.isEmpty()) {
             return SetPlanner.NEVER;
         }
-        return releasingIndexes.isEmpty() ? pauseEndMillis : roundStartMillis + ROUND_TIMEOUT_MILLIS;
+        return releasingIndexes.isEmpty() ? pauseEndMillis : roundTimeoutMillis;
     }
 }

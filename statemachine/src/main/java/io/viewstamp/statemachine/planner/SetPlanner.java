@@ -102,6 +102,7 @@ final class SetPlanner {
         } else {
             if (view.availability() == Availability.PROBATION) {
                 probationWorkers.add(worker);
+                worker.trialIndex = ShardTiers.NONE;
             }
             if (view.memberId() != formerMemberId) {
                 duplicates.removeWorker(worker);
@@ -159,6 +160,9 @@ final class SetPlanner {
             formerTarget.targetedIndexes.forEach(unreviewedIndexes::set);
         }
         placement.setView(shard, view);
+        if (view.isDeclined() && !formerView.isDeclined()) {
+            placement.recordDecline(shard, nowMillis);
+        }
         if (shard.pendingDecision != null && shard.pendingDecision.getToken() == view.token()) {
             placement.place(shard, shard.assignee, shard.formerWorkerIds);
         } else {
@@ -168,6 +172,7 @@ final class SetPlanner {
         if (shard.assignee != null && shard.assignee.shards.getCount() > shard.assignee.getMaxShards()) {
             changedWorkers.add(shard.assignee);
         }
+        rules.onViewChanged(shard, formerView);
         writer.onViewChanged(shard, formerView, nowMillis);
         unreviewedIndexes.set(index);
     }
@@ -190,6 +195,7 @@ final class SetPlanner {
     List<ShardDecision> plan(long nowMillis, int maxCount, boolean pausesMoves) {
         nextPlanMillis = nowMillis;
         writer.limit.startRound(nowMillis, pausesMoves);
+        placement.declines.removeExpired(nowMillis, unreviewedIndexes::set);
         if (!placement.order.tryUpdateRanks(MAX_RANKS_PER_CALL) || !tryReviewChanges()) {
             return List.of();
         }
@@ -200,7 +206,7 @@ final class SetPlanner {
         if (!hasPlaceableShards) {
             probationWorkers.stream()
                     .filter(worker -> worker.view.availability() == Availability.PROBATION)
-                    .forEach(balancer::moveProbationShard);
+                    .forEach(balancer::selectTrialShard);
             probationWorkers.clear();
             if (placement.changedIndexes.cardinality() <= maxCount) {
                 nextPlanMillis = balanceCounts(nowMillis);
@@ -223,12 +229,20 @@ final class SetPlanner {
             return decisions;
         }
         nextPlanMillis = Math.min(nextPlanMillis, writer.addReleases(nowMillis, maxCount, decisions));
-        if (!joins.isOpen(nowMillis)) {
+        if (!joins.isColdStart(nowMillis)) {
             nextPlanMillis = Math.min(
-                    nextPlanMillis, writer.addStandbys(nowMillis, rollout.hasMixedVersions(), maxCount, decisions));
+                    nextPlanMillis, writer.addStandbys(nowMillis, selectStandbyScope(nowMillis), maxCount, decisions));
         }
         nextPlanMillis = Math.min(nextPlanMillis, writer.limit.getNextChangeMillis(nowMillis));
+        nextPlanMillis = Math.min(nextPlanMillis, placement.declines.getNextExpiryMillis());
         return decisions;
+    }
+
+    private Standbys.Scope selectStandbyScope(long nowMillis) {
+        if (joins.isOpen(nowMillis)) {
+            return Standbys.Scope.MISSING;
+        }
+        return rollout.hasMixedVersions() ? Standbys.Scope.ZONES : Standbys.Scope.SPREAD;
     }
 
     /** Returns when {@link #plan} must be called again if no view changes, or {@link #NEVER}. */

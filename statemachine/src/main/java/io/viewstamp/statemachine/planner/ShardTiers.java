@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes of a worker's shards, in the order in which it gives them up: borrowed ones, its own, those that it
- * has prepared and not got yet, those that an operator has moved, then pinned ones. Within each kind, those that it does not own yet come first.
+ * has prepared and not got yet or that were recently declined, those that an operator has moved, then pinned ones.
+ * Within each kind, those that it does not own yet come first.
  */
 final class ShardTiers {
     static final int NONE = -1;
@@ -18,23 +19,23 @@ final class ShardTiers {
     // A settled shard is one tier above the constant of its kind.
     private static final int BORROWED = 0;
     private static final int OWN = 2;
-    private static final int PREPARED = 4;
-    private static final int MOVED = 5;
-    private static final int PINNED = 7;
-    private static final int TIER_COUNT = 9;
+    private static final int RETAINED = 4;
+    private static final int MOVED = 6;
+    private static final int PINNED = 8;
+    private static final int TIER_COUNT = 10;
 
     /** Sorted indexes, which fit into 16 bits; null for an empty tier. A tree would take 56 bytes per shard instead of 2. */
     private final @Nullable CharArrayList[] tiers = new CharArrayList[TIER_COUNT];
 
     private int count;
 
-    static int computeTier(PlannedShard shard) {
+    static int computeTier(PlannedShard shard, boolean isDeclined) {
         int kind;
         if (shard.isFixed()) {
             kind = shard.view.request().isPinned() ? PINNED : MOVED;
-        } else if (!shard.isSettled() && shard.view.isPrepared(shard.getAssigneeId())) {
-            // Another receiver would need a warm-up, possibly while the shard has no owner.
-            kind = PREPARED;
+        } else if (isDeclined || (!shard.isSettled() && shard.view.isPrepared(shard.getAssigneeId()))) {
+            // Another receiver may have declined the shard, or would need a warm-up while the shard has no owner.
+            kind = RETAINED;
         } else {
             kind = shard.getTargetId() != 0 || !shard.formerWorkerIds.isEmpty() ? BORROWED : OWN;
         }
@@ -45,8 +46,8 @@ final class ShardTiers {
         return tier >= MOVED;
     }
 
-    void add(PlannedShard shard) {
-        shard.tier = (byte) computeTier(shard);
+    void add(PlannedShard shard, int tier) {
+        shard.tier = (byte) tier;
         CharArrayList indexes = tiers[shard.tier];
         if (indexes == null) {
             indexes = new CharArrayList(1);
@@ -102,7 +103,7 @@ final class ShardTiers {
 
     /** Returns the index below {@code indexLimit} that balancing takes first, or {@link #NONE}. */
     int findMovableIndex(int indexLimit) {
-        for (int tier = BORROWED; tier < PREPARED; tier++) {
+        for (int tier = BORROWED; tier < RETAINED; tier++) {
             int tierCount = countIndexesBelow(tier, indexLimit);
             if (tierCount > 0) {
                 return requireNonNull(tiers[tier]).getChar(tierCount - 1);
@@ -117,11 +118,11 @@ final class ShardTiers {
      * @param fraction its relative position in the order of balancing, from 0 to below 1
      */
     int findMovableIndex(int indexLimit, double fraction) {
-        int movableCount = IntStream.range(BORROWED, PREPARED)
+        int movableCount = IntStream.range(BORROWED, RETAINED)
                 .map(tier -> countIndexesBelow(tier, indexLimit))
                 .sum();
         int skippedCount = (int) (fraction * movableCount);
-        for (int tier = BORROWED; tier < PREPARED; tier++) {
+        for (int tier = BORROWED; tier < RETAINED; tier++) {
             int tierCount = countIndexesBelow(tier, indexLimit);
             if (skippedCount < tierCount) {
                 return requireNonNull(tiers[tier]).getChar(tierCount - 1 - skippedCount);

@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.planner;
 
-import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -68,10 +67,10 @@ final class StandbyCandidates {
         if (!worker.view.options().prepares() || !worker.isAtLeast(Availability.AVAILABLE)) {
             return false;
         }
-        if (worker.getMaxShards() < Limits.MAX_SHARD_COUNT) {
+        if (worker.hasMaximum()) {
             limitedWorkers.add(worker);
         }
-        if (!worker.hasCapacity()) {
+        if (!worker.isBelowMaximum()) {
             return true;
         }
         Entry entry = new Entry(

@@ -2,7 +2,6 @@ package io.viewstamp.statemachine.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -32,6 +31,16 @@ final class Standbys {
     /** A standby moves if its worker has this many times the standbys per weight of the mean, and of another candidate. */
     private static final double MAX_STANDBY_RATIO = 1.25;
 
+    /** The changes that a review makes. Each includes the earlier ones, which alone run while the workers keep changing. */
+    enum Scope {
+        /** Builds missing standbys. */
+        MISSING,
+        /** Replaces those in the assignee's zone. */
+        ZONES,
+        /** Replaces those that are spread unevenly. */
+        SPREAD
+    }
+
     /** What the counts include for one shard. */
     private record Counted(long assigneeId, List<Long> standbyIds) {}
 
@@ -50,8 +59,15 @@ final class Standbys {
     /** The shards whose standbys must be reviewed. */
     private final BitSet dueIndexes = new BitSet();
 
-    private boolean isSpreadingDeferred;
+    /** The shards with fewer than {@link #standbyCount} standbys. */
+    private final BitSet incompleteIndexes = new BitSet();
+
+    private Scope scope = Scope.SPREAD;
     private boolean needsScan;
+
+    /** Some counted standbys are on a drained or stuck member, whose preparations do not end by themselves. */
+    private boolean hasUnfitStandbys;
+
     private long nextScanMillis = Long.MIN_VALUE;
     private long nextRetryMillis = SetPlanner.NEVER;
 
@@ -62,18 +78,16 @@ final class Standbys {
         placement.getWorkers().forEach(this::updateWorker);
     }
 
-    /** While {@code isDeferred}, a standby is replaced only for its zone, because the workers are about to change again. */
-    void deferSpreading(boolean isDeferred) {
-        needsScan |= isSpreadingDeferred && !isDeferred;
-        isSpreadingDeferred = isDeferred;
+    void setScope(Scope newScope) {
+        needsScan |= newScope.compareTo(scope) > 0;
+        scope = newScope;
     }
 
     void updateWorker(PlannedWorker worker) {
-        needsScan |= candidates.updateWorker(worker);
-        // The preparations of a drained or stuck member do not end by themselves.
-        needsScan |= worker.view.memberId() != 0
+        hasUnfitStandbys |= worker.view.memberId() != 0
                 && !worker.isAtLeast(Availability.BACKING_OFF)
                 && candidates.getStandbyCount(worker) > 0;
+        needsScan |= candidates.updateWorker(worker) || hasUnfitStandbys;
     }
 
     void removeWorker(PlannedWorker worker) {
@@ -88,6 +102,8 @@ final class Standbys {
             counted =
                     new Counted(shard.getAssigneeId(), List.copyOf(ids.subList(0, Math.min(ids.size(), standbyCount))));
         }
+        incompleteIndexes.set(
+                shard.index, counted != null && counted.standbyIds().size() < standbyCount);
         Counted former =
                 counted == null ? countedByIndex.remove(shard.index) : countedByIndex.put(shard.index, counted);
         if (!Objects.equals(counted, former)) {
@@ -112,7 +128,7 @@ final class Standbys {
 
     private boolean hasMaximum(long workerId) {
         PlannedWorker worker = placement.findWorker(workerId);
-        return worker != null && worker.getMaxShards() < Limits.MAX_SHARD_COUNT;
+        return worker != null && worker.hasMaximum();
     }
 
     void markShard(PlannedShard shard) {
@@ -145,7 +161,12 @@ final class Standbys {
             needsScan = false;
             nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
             candidates.updateLimitedWorkers();
-            dueIndexes.set(0, placement.getShardCount());
+            if (scope == Scope.MISSING && !hasUnfitStandbys) {
+                dueIndexes.or(incompleteIndexes);
+            } else {
+                dueIndexes.set(0, placement.getShardCount());
+            }
+            hasUnfitStandbys = false;
         }
         if (nowMillis >= nextRetryMillis) {
             nextRetryMillis = SetPlanner.NEVER;
@@ -199,7 +220,7 @@ final class Standbys {
             }
             return ids;
         }
-        for (int position = 0; position < standbyCount; position++) {
+        for (int position = 0; scope != Scope.MISSING && position < standbyCount; position++) {
             PlannedWorker replacement =
                     findReplacement(shard, ids, requireNonNull(placement.findWorker(ids.get(position))));
             if (replacement != null) {
@@ -224,7 +245,7 @@ final class Standbys {
         PlannedWorker assignee = requireNonNull(shard.assignee);
         boolean isSameZone = standby.getZone().equals(assignee.getZone());
         PlannedWorker candidate = isSameZone ? findAnyCandidate(shard, ids, false) : null;
-        if (candidate != null || isSpreadingDeferred) {
+        if (candidate != null || scope != Scope.SPREAD) {
             return candidate;
         }
         int share = computeShare(assignee, isSameZone);

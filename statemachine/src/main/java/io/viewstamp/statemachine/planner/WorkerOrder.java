@@ -162,18 +162,29 @@ final class WorkerOrder {
     /** Returns the best worker that has capacity, and accepts {@code index} and moves. */
     @Nullable
     PlannedWorker findMoveReceiver(int index) {
+        updateRanks();
         return findBestReceiver(index, false);
     }
 
     /** Returns the best worker that has capacity, accepts {@code index} and has at least {@code minAvailability}. */
     @Nullable
     PlannedWorker findReceiver(int index, Availability minAvailability) {
+        updateRanks();
         PlannedWorker best = findBestReceiver(index, true);
         return best != null && best.isAtLeast(minAvailability) ? best : null;
     }
 
-    private @Nullable PlannedWorker findBestReceiver(int index, boolean includesRestricted) {
+    /** Returns the best available worker other than {@code excluded} that has capacity and accepts {@code index}. */
+    @Nullable
+    PlannedWorker findOtherReceiver(int index, PlannedWorker excluded) {
         updateRanks();
+        // The next query ranks it again.
+        invalidate(excluded);
+        PlannedWorker best = findBestReceiver(index, true);
+        return best != null && best.isAtLeast(Availability.AVAILABLE) ? best : null;
+    }
+
+    private @Nullable PlannedWorker findBestReceiver(int index, boolean includesRestricted) {
         PlannedWorker best = null;
         for (Candidates candidates :
                 candidatesByIndexLimit.tailMap(index, false).values()) {

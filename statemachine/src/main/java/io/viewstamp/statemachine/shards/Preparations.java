@@ -87,6 +87,11 @@ public final class Preparations {
         return own == null ? List.of() : List.copyOf(own.byShard.values());
     }
 
+    boolean hasIncompletePreparation(ShardMember member) {
+        MemberPreparations own = byMember.get(member);
+        return own != null && own.incompleteCount > 0;
+    }
+
     private @Nullable Preparation findPreparation(ShardMember member, int shardIndex) {
         MemberPreparations own = byMember.get(member);
         return own == null ? null : own.byShard.get(shardIndex);

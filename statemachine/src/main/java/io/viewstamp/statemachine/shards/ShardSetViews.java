@@ -31,6 +31,7 @@ public final class ShardSetViews {
             long sessionId,
             Worker.Capacity capacity,
             Worker.Availability availability,
+            boolean hasRejoinTimeout,
             MemberOptions options) {}
 
     /**
@@ -133,6 +134,7 @@ public final class ShardSetViews {
                         worker.member == null ? 0 : worker.member.session.id,
                         worker.capacity,
                         worker.availability,
+                        worker.rejoinTimeoutMillis > 0,
                         worker.member == null ? MemberOptions.NONE : readOptions(worker.member.settings));
     }
 

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The workers of a {@link ManagedShardSet} and their phases. An absent worker is reserved for its rejoin timeout, then
- * remembered, then removed. A failing one backs off, is on probation for as long, and is then recovered until its
+ * remembered, then removed. A failing one backs off, is on probation for as long and until its preparations
+ * have ended, and is then recovered until its
  * failure count is reset.
  */
 final class WorkerTable {
     static final long RETENTION_MILLIS = 15 * 60_000;
 
     private static final ExponentialBackoff BACKOFF_MILLIS = new ExponentialBackoff(1000, 64_000);
+    private static final long TRIAL_CHECK_INTERVAL_MILLIS = 1000;
     private static final long FAILURE_COUNT_RETENTION_MILLIS = 5 * 60_000;
 
     /** A process that restarts within its TTL crashes more often than this. */
@@ -315,7 +317,13 @@ final class WorkerTable {
         shardSet.markDirty();
         switch (worker.phase) {
             case BACKING_OFF -> enterPhase(worker, WorkerState.Phase.PROBATION);
-            case PROBATION -> enterPhase(worker, WorkerState.Phase.RECOVERED);
+            case PROBATION -> {
+                if (awaitsTrialResult(worker)) {
+                    worker.timer = table.timers.start(TRIAL_CHECK_INTERVAL_MILLIS, () -> endPhase(worker));
+                    return;
+                }
+                enterPhase(worker, WorkerState.Phase.RECOVERED);
+            }
             case RESERVED -> enterPhase(worker, WorkerState.Phase.REMEMBERED);
             case REMEMBERED -> {
                 if (!worker.hasOperatorSettings() || !shardSet.retainsOperatorSettings()) {
@@ -327,6 +335,13 @@ final class WorkerTable {
             case RECOVERED, HEALTHY, UNRECOGNIZED -> clearFailures(worker);
         }
         updateAvailability(worker);
+    }
+
+    /** Returns true while the member of {@code worker} runs a preparation, whose failure would start the next backoff. */
+    private boolean awaitsTrialResult(Worker worker) {
+        return table.hasFeatureLevel(FeatureLevel.PROBATION_TRIALS)
+                && worker.member != null
+                && shardSet.preparations.hasIncompletePreparation(worker.member);
     }
 
     private void enterPhase(Worker worker, WorkerState.Phase phase) {

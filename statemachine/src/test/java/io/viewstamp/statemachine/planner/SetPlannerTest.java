@@ -34,6 +34,7 @@ class SetPlannerTest {
                 isPresent ? id : 0,
                 UNLIMITED,
                 isPresent ? Availability.AVAILABLE : Availability.UNAVAILABLE,
+                false,
                 MemberOptions.NONE);
     }
 

@@ -11,6 +11,8 @@ import io.viewstamp.statemachine.TestFleet.Member;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which shards move, to whom, and how many at a time. See journal/bugs/open-planner-and-overload-bugs.md. */
 class ShardMovesTest {
@@ -54,8 +56,6 @@ class ShardMovesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A standby takes a shard from an assignee whose preparation runs, but not from one whose move is queued")
     void failedOwnersShardsGoToTheirStandbysAlthoughTheirMovesAreQueued() {
         fleet.configure(1, 2);
         List<Member> owners = fleet.start(3, fleet::createPreparingJoin);
@@ -73,8 +73,6 @@ class ShardMovesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A standby takes an ownerless shard also from the former owner's successor, which still prepares it")
     void restartedWorkerGetsItsReservedShardsAlthoughTheyHaveStandbys() {
         fleet.configure(1, 0);
         Member predecessor = fleet.start(
@@ -92,7 +90,27 @@ class ShardMovesTest {
     }
 
     @Test
-    @ExpectedFailure("Standbys are built only outside the join window, which each join extends")
+    void standbysServeTheShardsOfARestartedWorkerWithoutAReservationUntilItHasPreparedThem() {
+        fleet.configure(1, 0);
+        Member predecessor = fleet.start(3, fleet::createPreparingJoin).getFirst();
+        fleet.runFor(SETTLE_MILLIS);
+        List<Integer> shards = predecessor.getShards();
+        fleet.warmUpMillis = TTL_MILLIS + 5000;
+        fleet.grantCount = 0;
+        fleet.unpreparedGrantCount = 0;
+
+        predecessor.crash();
+        Member restarted = fleet.join(fleet.createPreparingJoin("w0"));
+        fleet.runFor(TTL_MILLIS + 1000);
+        assertThat(fleet.getOwners()).hasSize(fleet.shardCount);
+        fleet.runFor(4 * SETTLE_MILLIS);
+
+        assertThat(restarted.getShards()).isEqualTo(shards);
+        assertThat(fleet.grantCount).isEqualTo(2 * shards.size());
+        assertThat(fleet.unpreparedGrantCount).isZero();
+    }
+
+    @Test
     void standbysAreRebuiltWhileAWorkerKeepsJoining() {
         fleet.shardCount = 4000;
         fleet.warmUpMillis = 200;
@@ -119,12 +137,13 @@ class ShardMovesTest {
         }
     }
 
-    @Test
-    @ExpectedFailure("Probation ends after the length of the backoff, while the trial preparation still runs")
-    void workerWhosePreparationsFailSlowlyIsAskedForOneShardAtATime() {
+    /** The worker w0 is the successor of the present one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"added", "w0"})
+    void workerWhosePreparationsFailSlowlyIsAskedForOneShardAtATime(String name) {
         fleet.start(1, fleet::createPreparingJoin);
         fleet.warmUpMillis = 6000;
-        Member broken = fleet.join(fleet.createPreparingJoin("broken"));
+        Member broken = fleet.join(fleet.createPreparingJoin(name));
         broken.failsToPrepare = _ -> true;
         fleet.runFor(fleet.warmUpMillis + 800);
 
@@ -135,7 +154,6 @@ class ShardMovesTest {
     }
 
     @Test
-    @ExpectedFailure("The quota of releases grows only after a round of over 100 ms")
     void leaveWithPreparedStandbysAndShortReleasesEndsWithinEightSeconds() {
         long releaseMillis = 60;
         fleet.shardCount = 512;

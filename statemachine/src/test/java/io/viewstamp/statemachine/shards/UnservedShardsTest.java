@@ -44,7 +44,6 @@ class UnservedShardsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @ExpectedFailure("The planner compares a maximum with the assigned shards, and the grant with the owned ones")
     void ownerlessShardsDoNotWaitForOtherPreparationsAtTheMaximum(boolean failsToPrepare) {
         int maxShards = 10;
         List<Member> owners =
@@ -61,7 +60,6 @@ class UnservedShardsTest {
     }
 
     @Test
-    @ExpectedFailure("A declined shard moves only if the spread stays as even, which equal counts rule out")
     void declinedShardMovesInABalancedSet() {
         fleet.shardCount = 6;
         Member owner = fleet.start(2).stream()
@@ -74,6 +72,39 @@ class UnservedShardsTest {
         fleet.runFor(BATCH_MILLIS);
 
         assertThat(fleet.getOwners().get(shard)).isNotNull().isNotEqualTo(owner.workerName);
+        assertThat(fleet.getLoads()).containsExactly(3, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shardThatIsDeclinedAtEachGrantBacksOff(int workerCount) {
+        List<Member> workers = fleet.start(workerCount);
+        int declineCount = 0;
+
+        for (int step = 0; step < 1000; step++) {
+            for (Member worker : workers) {
+                declineCount += worker.grants.containsKey(0) ? 1 : 0;
+                worker.resignShard(0, ShardResignReason.SHARD_RESIGN_REASON_DECLINED);
+            }
+            fleet.runFor(10);
+        }
+
+        assertThat(declineCount).isBetween(6, 9);
+        fleet.runFor(16_000);
+        assertThat(fleet.getOwners()).hasSize(fleet.shardCount);
+    }
+
+    @Test
+    void pinnedShardDoesNotWaitForThePreparationOfTheShardThatItDisplaces() {
+        List<Member> workers =
+                fleet.start(2, name -> fleet.createPreparingJoin(name).setMaxShards(15));
+        int shard = workers.getFirst().getShards().getFirst();
+        workers.getFirst().ignoresPreparations = true;
+
+        fleet.manage(TestFleet.createMove(shard, "w1", true));
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(fleet.getOwners()).hasSize(fleet.shardCount).containsEntry(shard, "w1");
     }
 
     /** The standby process has the lowest number, but its first join is the last. */
