@@ -7,14 +7,10 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 
 | Bug | Cause | Test |
 |---|---|---|
-| After a failed deploy, a session expiry ends the surviving worker | `Takeovers.tryReinstate` leaves the successor's identity in `Worker.process`. | `UnservedShardsTest.reinstatedPredecessorJoinsAgainAfterItsSessionExpires` |
-| Beside an agent, a crash-looping worker does not back off | `ManagedShardSet.removeMember` records a crash only after the successor's join. A proof of exit precedes that. | `ShardMovesTest.crashLoopWithProofsOfExitBacksOff` |
-| `--max-moves` does not limit a takeover without preparations | `Takeovers.startTakeover` tells the predecessor at once, which then releases everything. | `ShardMovesTest.moveLimitBoundsATakeoverWithoutPreparations` |
 | Loads that all drop to 0 unbalance a set | The averages reach 0 at different times, and `ShardLoads` keeps the ratios of the last remainders. | `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing` |
 | A few nearly idle shards crowd all others onto one worker | Loads are relative to the present mean, so `LoadShares` counts each active shard as oversized. | `LoadChangeTest.shardsWithoutLoadStayBesideThreeNearlyIdleOnes` |
 | Load averages that restart at each grant overload a new worker | In `ShardLoads`, a new owner's first reports replace the known average. | `LoadChangeTest.averageThatRestartsWithEachGrantDoesNotOverloadANewWorker` |
 | A worker started during a catalog outage can block its successor | Only the namespace of the successor's first join can order a process without a number. | `TakeoverAfterCatalogOutageTest.successorReplacesAProcessThatStartedDuringTheOutage` |
-| After a catalog outage, an earlier process can replace a later one | `IdentityOrder` compares numbers if both processes have one, and first joins otherwise. That is no total order. | `UnservedShardsTest.earliestProcessDoesNotDisplaceOneThatStartedDuringACatalogOutage` |
 | After a trial import, `import --keep-leases` still refuses leases | [The name inherits the trial's wait.](import-after-trial-refuses-leases.md) | `ImportTest.importWithKeptLeasesGrantsLeasesAfterATrial` |
 | The balancer can undo `namespace move _catalog` | [The command records no chosen nodes.](balancer-undoes-catalog-move.md) | `MoveCommandTest.moveOfTheCatalogRecordsItsNodes` |
 | The replicas of a running import are not repaired | [A pending group has no descriptor.](import-replicas-are-not-repaired.md) | `PendingGroupRepairTest.importSurvivesTwoDiskReplacementsInTurn` |

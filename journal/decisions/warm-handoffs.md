@@ -23,7 +23,7 @@ the member's report, and times it out. No grant depends on it, so no mistake her
 
 **A successor with the same instance id.** Every client releases all shards when it is told that it is replaced. So `Takeovers` withholds that report until the predecessor's last shard has moved, which
 needs no code in any client. If the successor leaves first, the predecessor is the worker's member again. The worker keeps the successor's process identity, so the order of processes never goes back.
-The cost: a reinstated predecessor whose session expires later is told that it was replaced, although its successor is gone.
+The cost: a reinstated predecessor whose session expires later is told that it was replaced, although its successor is gone. [Feature level 5 restores the order instead.](../bugs/reinstated-predecessor-exits.md)
 
 **Standbys.** The order of a shard's list is replicated: the first N are its standbys, and any after them are being replaced. So a replacement is complete before the old one ends, also across a view change.
 No worker has more than an even share of one owner's standbys. A change of the candidates starts a scan of all shards, at most once a second. That is the one cost that does not follow the shards that move:

@@ -177,6 +177,15 @@ public final class FeatureLevel {
     /** A worker's probation lasts until its preparations have ended. */
     public static final int PROBATION_TRIALS = 5;
 
+    /** A takeover keeps to max_moves, and one that fails leaves the order of the worker's processes as it was. */
+    public static final int REVERSIBLE_TAKEOVERS = 5;
+
+    /** A worker also backs off if it is absent between its crashes. */
+    public static final int ABSENT_CRASH_LOOPS = 5;
+
+    /** A worker keeps the bounds that order its process against one without a number. */
+    public static final int PROCESS_BOUNDS = 5;
+
     /** The command resign_shards. A shard that is resigned for its deadline is granted again by the same entry. */
     public static final int BATCHED_RESIGNATIONS = 5;
 

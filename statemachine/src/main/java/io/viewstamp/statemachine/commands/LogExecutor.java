@@ -176,9 +176,12 @@ public final class LogExecutor {
         switch (entry.getBodyCase()) {
             case EXPIRE_SESSIONS ->
                 execution.deleteSessionKeys(
-                        () -> findSessions(entry.getExpireSessions()),
-                        DeletionGuard.NONE,
-                        expired -> expired.forEach(session -> execution.endSession(session, true)));
+                        () -> findSessions(entry.getExpireSessions()), DeletionGuard.NONE, expired -> {
+                            if (entry.getExpireSessions().getExited()) {
+                                expired.forEach(state.shardSets::markExited);
+                            }
+                            expired.forEach(session -> execution.endSession(session, true));
+                        });
             case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(state.sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> {
                 state.replayCost.chargeScan(state.sessions.getSessions().size());

@@ -267,7 +267,9 @@ final class WriteProcessor implements PrimaryInputs {
                 && session.hasSecret(report.getSecret())) {
             submitEntry(
                     LogEntry.newBuilder()
-                            .setExpireSessions(SessionList.newBuilder().addSessions(report.getSession())),
+                            .setExpireSessions(SessionList.newBuilder()
+                                    .addSessions(report.getSession())
+                                    .setExited(upgrade.getLoggedLevel() >= FeatureLevel.ABSENT_CRASH_LOOPS)),
                     request,
                     caller);
         } else {

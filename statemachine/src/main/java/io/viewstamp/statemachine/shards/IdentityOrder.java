@@ -4,6 +4,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.format.ProcessBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,28 +12,34 @@ import org.jspecify.annotations.Nullable;
  * only on proof that its process is the later one. See journal/decisions/process-order.md.
  */
 final class IdentityOrder {
+    /** What the worker records for an admitted join. */
+    record Admission(ProcessIdentity process, ProcessBounds bounds) {}
+
     private IdentityOrder() {}
 
     /**
-     * Returns the identity to record for the join. Throws if {@code worker} has had a later process, or has a member that
+     * Returns what to record for the join. Throws if {@code worker} has had a later process, or has a member that
      * cannot be ordered.
      *
      * @param incarnation a number of the namespace at which the joining process had already started
      */
-    static ProcessIdentity admitJoin(JoinShardSetRequest request, long incarnation, @Nullable Worker worker) {
+    static Admission admitJoin(JoinShardSetRequest request, long incarnation, @Nullable Worker worker) {
         ProcessIdentity joining = request.getProcess();
         ProcessIdentity recorded = worker == null ? null : worker.process;
         if (worker == null || recorded == null) {
-            return joining;
+            return new Admission(joining, ProcessBounds.getDefaultInstance());
         }
-        if (joining.getId() == recorded.getId() && joining.getNumber() == recorded.getNumber()) {
-            return recorded.getPredecessorId() == 0 ? joining : withPredecessor(joining, recorded.getPredecessorId());
+        ProcessBounds bounds = worker.processBounds;
+        if (isSameProcess(joining, worker)) {
+            return new Admission(
+                    recorded.getPredecessorId() == 0 ? joining : withPredecessor(joining, recorded.getPredecessorId()),
+                    bounds);
         }
-        if (isLater(recorded, joining, incarnation)) {
+        if (isLater(recorded, joining, incarnation) || isSuperseded(joining, bounds)) {
             throw createReplacedException(FailureCode.INSTANCE_REPLACED, request, "process.id=" + recorded.getId());
         }
         if (isLater(joining, recorded, worker.getIncarnation())) {
-            return withPredecessor(joining, recorded.getId());
+            return new Admission(withPredecessor(joining, recorded.getId()), inheritBounds(joining, recorded, bounds));
         }
         if (worker.member != null) {
             throw new RequestException(
@@ -41,7 +48,35 @@ final class IdentityOrder {
                             + " is held by session_id=" + worker.member.session.id
                             + ", whose process may be the later one, because one of the two started while the catalog was unavailable");
         }
-        return joining;
+        return new Admission(joining, bounds);
+    }
+
+    static boolean isSameProcess(ProcessIdentity joining, Worker worker) {
+        ProcessIdentity recorded = worker.process;
+        return recorded != null && joining.getId() == recorded.getId() && joining.getNumber() == recorded.getNumber();
+    }
+
+    /**
+     * Numbers and start generations can order overlapping starts differently, so {@link #isLater} alone is not transitive.
+     * True if {@code process} is, or precedes, one that the worker's process has replaced.
+     */
+    private static boolean isSuperseded(ProcessIdentity process, ProcessBounds bounds) {
+        return process.getNumber() != 0
+                ? process.getNumber() <= bounds.getFormerNumber()
+                : process.getStartGeneration() != 0
+                        && process.getStartGeneration() <= bounds.getFormerStartGeneration();
+    }
+
+    private static ProcessBounds inheritBounds(
+            ProcessIdentity successor, ProcessIdentity predecessor, ProcessBounds predecessorBounds) {
+        long number = Math.max(predecessor.getNumber(), predecessorBounds.getFormerNumber());
+        long generation = Math.max(predecessor.getStartGeneration(), predecessorBounds.getFormerStartGeneration());
+        ProcessBounds bounds = ProcessBounds.newBuilder()
+                .setFormerNumber(number > successor.getNumber() ? number : 0)
+                .setFormerStartGeneration(generation > successor.getStartGeneration() ? generation : 0)
+                .build();
+        // Nearly all workers share the default instance.
+        return bounds.equals(ProcessBounds.getDefaultInstance()) ? ProcessBounds.getDefaultInstance() : bounds;
     }
 
     static RequestException createReplacedException(

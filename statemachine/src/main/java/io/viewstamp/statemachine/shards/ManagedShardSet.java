@@ -14,8 +14,10 @@ import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.MemberSettings;
+import io.viewstamp.statemachine.format.ProcessBounds;
 import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.format.ShardSetState;
+import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
@@ -227,10 +229,13 @@ public final class ManagedShardSet extends ShardSet {
                 ? request.getProcess()
                 : null;
         long incarnation;
+        ProcessBounds bounds = ProcessBounds.getDefaultInstance();
         if (process != null && (worker == null || worker.process != null)) {
             incarnation =
                     request.getIncarnation() == 0 ? maxIncarnation : Math.min(request.getIncarnation(), maxIncarnation);
-            process = IdentityOrder.admitJoin(request, incarnation, worker);
+            IdentityOrder.Admission admission = IdentityOrder.admitJoin(request, incarnation, worker);
+            process = admission.process();
+            bounds = table.hasFeatureLevel(FeatureLevel.PROCESS_BOUNDS) ? admission.bounds() : bounds;
         } else {
             FailureCode replacedCode = process == null ? FailureCode.ALREADY_EXISTS : FailureCode.INSTANCE_REPLACED;
             incarnation = startTimeOrder.admitJoin(request, session, worker, maxIncarnation, replacedCode);
@@ -253,10 +258,23 @@ public final class ManagedShardSet extends ShardSet {
         }
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
+        if (process != null
+                && worker.member == null
+                && IdentityOrder.isSameProcess(process, worker)
+                && table.hasFeatureLevel(FeatureLevel.ABSENT_CRASH_LOOPS)) {
+            // The process has outlived its session.
+            workers.clearCrashes(worker);
+        }
+        // Reserved shards are taken from no other worker.
+        boolean backsOff = worker.isInCrashLoop && worker.phase != WorkerState.Phase.RESERVED;
         worker.process = process;
+        worker.processBounds = bounds;
         startTimeOrder.recordJoin(request, worker);
         workers.inheritDrain(worker);
         workers.attachMember(worker, addMember(session, joinCounts.addDeclaration(settings, request)));
+        if (backsOff) {
+            workers.startCrashBackoff(worker);
+        }
         workers.mergeDuplicates(worker);
         isAbandoned = false;
         cancelRetentionTimer();
@@ -323,6 +341,11 @@ public final class ManagedShardSet extends ShardSet {
         if (worker == null) {
             takeovers.cancelTakeover(member);
         } else if (!takeovers.tryReinstate(worker)) {
+            // Only an identity can show later whether the process has outlived its expired session.
+            if ((member.hasFailed || member.hasExited || (member.isExpired && worker.process != null))
+                    && table.hasFeatureLevel(FeatureLevel.ABSENT_CRASH_LOOPS)) {
+                workers.recordCrashBeforeJoin(worker);
+            }
             workers.markAbsent(worker);
             workers.mergeDuplicates(worker);
             assignment.clearOperatorMoves();

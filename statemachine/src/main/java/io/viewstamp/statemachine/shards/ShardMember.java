@@ -19,7 +19,7 @@ public final class ShardMember {
 
     public boolean isReplaced;
 
-    /** The member's successor has left before it had all shards. The worker keeps the order of that later process. */
+    /** Reinstated after a takeover that has started below feature level 5: the worker keeps the order of the successor. */
     boolean isReinstated;
 
     /** The client has resigned a shard whose work had not stopped. */
@@ -30,6 +30,9 @@ public final class ShardMember {
 
     /** Set in the entry that removes the member, so no snapshot has it. */
     boolean isExpired;
+
+    /** As {@link #isExpired}: an agent has reported the exit of the member's process. */
+    boolean hasExited;
 
     int ownedShardCount;
     int releasingShardCount;

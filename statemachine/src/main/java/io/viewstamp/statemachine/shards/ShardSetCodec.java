@@ -4,6 +4,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.statemachine.RequestChecks;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.ManagedSetState;
+import io.viewstamp.statemachine.format.ProcessBounds;
 import io.viewstamp.statemachine.format.ShardMemberState;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.ShardState;
@@ -50,6 +51,7 @@ final class ShardSetCodec {
                 .setRequestedStartMicros(worker.requestedStartMicros)
                 .setStartedElsewhere(worker.hasStartedElsewhere)
                 .setDrained(worker.isDrained)
+                .setInCrashLoop(worker.isInCrashLoop)
                 .setFailureCount(worker.failureCount)
                 .setPhase(worker.phase);
         if (worker.reservationLimit != null) {
@@ -60,6 +62,9 @@ final class ShardSetCodec {
         }
         if (worker.process != null) {
             state.setProcess(worker.process);
+        }
+        if (!worker.processBounds.equals(ProcessBounds.getDefaultInstance())) {
+            state.setProcessBounds(worker.processBounds);
         }
         return worker.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(worker.timer));
     }
@@ -163,10 +168,13 @@ final class ShardSetCodec {
         worker.requestedStartMicros = state.getRequestedStartMicros();
         worker.hasStartedElsewhere = state.getStartedElsewhere();
         worker.process = state.hasProcess() ? state.getProcess() : null;
+        worker.processBounds = state.getProcessBounds();
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();
         worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));
-        worker.crashTimer = shardSet.table.timers.restoreTimer(state.getCrashTimer(), () -> worker.crashTimer = null);
+        worker.crashTimer =
+                shardSet.table.timers.restoreTimer(state.getCrashTimer(), () -> shardSet.workers.clearCrashes(worker));
+        worker.isInCrashLoop = state.getInCrashLoop();
         if (state.hasReservationTimer()) {
             shardSet.workers.getReservationLimit(worker).restoreState(state);
         }

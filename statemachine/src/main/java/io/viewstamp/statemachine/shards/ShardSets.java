@@ -280,6 +280,15 @@ public final class ShardSets {
         }
     }
 
+    /** Records that {@code session} is about to expire because an agent has reported the exit of its process. */
+    public void markExited(Session session) {
+        for (ShardSet shardSet : getShardSets(session).values()) {
+            if (shardSet instanceof ManagedShardSet managedSet) {
+                managedSet.getMember(session).hasExited = true;
+            }
+        }
+    }
+
     public void startLeaving(String name, Session session) {
         if (getShardSets(session).get(name) instanceof ManagedShardSet shardSet) {
             shardSet.startLeaving(shardSet.getMember(session));

@@ -2,6 +2,8 @@ package io.viewstamp.statemachine.shards;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.statemachine.format.ProcessOrderState;
 import io.viewstamp.statemachine.format.ShardMemberState;
 import io.viewstamp.statemachine.format.TakeoverState;
 import java.util.Collection;
@@ -14,12 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replacement of members by successors with their instance id. A client releases all its shards when it learns that
- * it is replaced. So while a successor prepares, its predecessor is told only after its last shard has moved, and is
- * reinstated if the successor leaves before.
+ * it is replaced. So if the shards must wait for preparations or for a limit on moves, the predecessor is told only
+ * after its last shard has moved, and is reinstated if the successor leaves before.
  */
 final class Takeovers {
-    /** The takeover of {@code worker} from a member that has not been told, with the options of that member's join. */
-    private record Takeover(Worker worker, Worker.Capacity capacity, long rejoinTimeoutMillis) {}
+    /** The planner's limit on releases in a set without a {@code max_moves}. A change needs a feature level. */
+    private static final int MAX_IMMEDIATE_RELEASES = 1024;
+
+    /**
+     * The takeover of {@code worker} from a member that has not been told, with what that member's join had set.
+     *
+     * @param processOrder null if the takeover has started below {@link FeatureLevel#REVERSIBLE_TAKEOVERS}
+     */
+    private record Takeover(
+            Worker worker,
+            Worker.Capacity capacity,
+            long rejoinTimeoutMillis,
+            @Nullable ProcessOrderState processOrder) {}
 
     private final ManagedShardSet shardSet;
     private final Map<ShardMember, Takeover> takeovers = new HashMap<>(0);
@@ -33,12 +46,23 @@ final class Takeovers {
 
     /** Call this before {@code worker} gets the options of the successor's join. */
     void startTakeover(Worker worker, ShardMember predecessor, boolean successorPrepares) {
-        addTakeover(predecessor, new Takeover(worker, worker.capacity, worker.rejoinTimeoutMillis));
-        if (!successorPrepares) {
+        boolean isReversible = shardSet.table.hasFeatureLevel(FeatureLevel.REVERSIBLE_TAKEOVERS);
+        ProcessOrderState processOrder = isReversible ? worker.captureProcessOrder() : null;
+        addTakeover(predecessor, new Takeover(worker, worker.capacity, worker.rejoinTimeoutMillis, processOrder));
+        if (!successorPrepares && !(isReversible && isLimited(worker))) {
             completeTakeovers(worker);
         } else if (predecessor.ownedShardCount == 0) {
             completeTakeover(predecessor);
         }
+    }
+
+    /** True if the release of all shards of the worker's predecessors at once could exceed a limit on moves. */
+    private boolean isLimited(Worker worker) {
+        return shardSet.table.settings.getSettings(shardSet.name).getMaxMoves() > 0
+                || getPredecessors(worker).stream()
+                                .mapToInt(member -> member.ownedShardCount)
+                                .sum()
+                        > MAX_IMMEDIATE_RELEASES;
     }
 
     private void addTakeover(ShardMember predecessor, Takeover takeover) {
@@ -50,7 +74,7 @@ final class Takeovers {
                 .add(predecessor);
     }
 
-    /** Returns the worker whose successor prepares the shards of {@code member}, or null. */
+    /** Returns the worker whose successor takes over the shards of {@code member}, or null. */
     @Nullable
     Worker findWorker(ShardMember member) {
         Takeover takeover = takeovers.get(member);
@@ -103,7 +127,11 @@ final class Takeovers {
         Takeover takeover = requireNonNull(removeTakeover(predecessor));
         shardSet.assignment.setCapacity(worker, takeover.capacity());
         worker.rejoinTimeoutMillis = takeover.rejoinTimeoutMillis();
-        predecessor.isReinstated = true;
+        if (takeover.processOrder() == null) {
+            predecessor.isReinstated = true;
+        } else {
+            worker.restoreProcessOrder(takeover.processOrder());
+        }
         shardSet.workers.attachMember(worker, predecessor);
         return true;
     }
@@ -117,6 +145,9 @@ final class Takeovers {
                     .setMaxShards(takeover.capacity().maxShards())
                     .setAcceptedShardCount(takeover.capacity().acceptedShardCount())
                     .setRejoinTimeoutMillis(takeover.rejoinTimeoutMillis()));
+            if (takeover.processOrder() != null) {
+                state.getTakeoverBuilder().setProcessOrder(takeover.processOrder());
+            }
         }
     }
 
@@ -129,7 +160,8 @@ final class Takeovers {
                             shardSet.workers.getWorker(takeover.getWorkerId()),
                             ShardSetCodec.decodeCapacity(
                                     takeover.getWeight(), takeover.getMaxShards(), takeover.getAcceptedShardCount()),
-                            takeover.getRejoinTimeoutMillis()));
+                            takeover.getRejoinTimeoutMillis(),
+                            takeover.hasProcessOrder() ? takeover.getProcessOrder() : null));
         }
     }
 }

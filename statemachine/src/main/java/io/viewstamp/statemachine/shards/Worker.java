@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ProcessIdentity;
+import io.viewstamp.statemachine.format.ProcessBounds;
+import io.viewstamp.statemachine.format.ProcessOrderState;
 import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -84,6 +86,8 @@ public final class Worker {
     @Nullable
     ProcessIdentity process;
 
+    ProcessBounds processBounds = ProcessBounds.getDefaultInstance();
+
     /** The incarnation of the worker's last former member; 0 below feature level 3. */
     long formerIncarnation;
 
@@ -102,8 +106,11 @@ public final class Worker {
     @Nullable
     ReservationLimit reservationLimit;
 
-    /** Runs after the session of a replaced member has expired, so that a second such crash shows a loop. */
+    /** Runs after a member has crashed, so that a second crash shows a loop. */
     LoggedTimers.@Nullable Timer crashTimer;
+
+    /** A second member has crashed before its successor's join, and {@link #crashTimer} still runs. */
+    boolean isInCrashLoop;
 
     boolean isDrained;
     int failureCount;
@@ -127,6 +134,24 @@ public final class Worker {
 
     long getIncarnation() {
         return member == null || member.isReinstated ? formerIncarnation : member.settings.getIncarnation();
+    }
+
+    /** Returns all that orders the worker's process against another, except for the incarnation. */
+    ProcessOrderState captureProcessOrder() {
+        ProcessOrderState.Builder order = ProcessOrderState.newBuilder()
+                .setProcessBounds(processBounds)
+                .setStartMicros(startMicros)
+                .setRequestedStartMicros(requestedStartMicros)
+                .setStartedElsewhere(hasStartedElsewhere);
+        return (process == null ? order : order.setProcess(process)).build();
+    }
+
+    void restoreProcessOrder(ProcessOrderState order) {
+        process = order.hasProcess() ? order.getProcess() : null;
+        processBounds = order.getProcessBounds();
+        startMicros = order.getStartMicros();
+        requestedStartMicros = order.getRequestedStartMicros();
+        hasStartedElsewhere = order.getStartedElsewhere();
     }
 
     /** Returns 0 while the worker is absent. */

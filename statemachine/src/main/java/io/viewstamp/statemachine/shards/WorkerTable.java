@@ -305,12 +305,33 @@ final class WorkerTable {
             return;
         }
         if (worker.crashTimer != null) {
-            worker.failureCount = Math.max(worker.failureCount, MIN_CRASH_LOOP_FAILURE_COUNT);
-            recordFailure(worker);
-            shardSet.preparations.endPreparations(worker.member);
+            startCrashBackoff(worker);
         }
+        restartCrashTimer(worker);
+    }
+
+    /** Records a crash before the next process has joined. After a second one, that process backs off from its join. */
+    void recordCrashBeforeJoin(Worker worker) {
+        worker.isInCrashLoop = worker.crashTimer != null;
+        restartCrashTimer(worker);
+    }
+
+    /** Requires a member. */
+    void startCrashBackoff(Worker worker) {
+        worker.failureCount = Math.max(worker.failureCount, MIN_CRASH_LOOP_FAILURE_COUNT);
+        recordFailure(worker);
+        shardSet.preparations.endPreparations(requireNonNull(worker.member));
+    }
+
+    private void restartCrashTimer(Worker worker) {
         table.timers.cancel(worker.crashTimer);
-        worker.crashTimer = table.timers.start(CRASH_MEMORY_MILLIS, () -> worker.crashTimer = null);
+        worker.crashTimer = table.timers.start(CRASH_MEMORY_MILLIS, () -> clearCrashes(worker));
+    }
+
+    void clearCrashes(Worker worker) {
+        table.timers.cancel(worker.crashTimer);
+        worker.crashTimer = null;
+        worker.isInCrashLoop = false;
     }
 
     void endPhase(Worker worker) {

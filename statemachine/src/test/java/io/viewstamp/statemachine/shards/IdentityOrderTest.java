@@ -85,6 +85,31 @@ class IdentityOrderTest {
         assertTakeover(holder, joins.get(2));
     }
 
+    private JoinShardSetRequest.Builder createJoin(long processId, long number, long startGeneration) {
+        JoinShardSetRequest.Builder join = createJoin(processId, number);
+        join.getProcessBuilder().setStartGeneration(startGeneration);
+        return join;
+    }
+
+    /** The earliest process has the lowest number, but the last session. */
+    @Test
+    void earliestProcessDoesNotDisplaceOneThatStartedDuringACatalogOutage() throws IOException {
+        assertTakeover(fleet.join(createJoin(2, 2, 1)), createJoin(3, 0, 2));
+        fleet.failOverToRestoredReplica();
+
+        assertRefused(createJoin(1, 1, 3), FailureCode.INSTANCE_REPLACED);
+    }
+
+    /** The latest process has the highest number, but the first session. */
+    @Test
+    void replacedProcessWithoutANumberDoesNotDisplaceALaterSuccessor() throws IOException {
+        TestFleet.Member second = assertTakeover(fleet.join(createJoin(1, 0, 2)), createJoin(2, 1, 3));
+        assertTakeover(second, createJoin(3, 2, 1));
+        fleet.failOverToRestoredReplica();
+
+        assertRefused(createJoin(1, 0, 2), FailureCode.INSTANCE_REPLACED);
+    }
+
     @Test
     void takeoverInAnotherSetIsProof() {
         TestFleet.Member holder = fleet.join(createJoin(1, 0));

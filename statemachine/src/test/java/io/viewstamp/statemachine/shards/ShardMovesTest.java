@@ -8,7 +8,6 @@ import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,33 +25,6 @@ class ShardMovesTest {
                         .getOrDefault(shard, Grant.getDefaultInstance())
                         .getReleaseRequested())
                 .toList();
-    }
-
-    @Test
-    @ExpectedFailure("A crash is recorded only if the session ends after the successor has joined")
-    void crashLoopWithProofsOfExitBacksOff() {
-        fleet.hasAgent = true;
-        List<Member> healthy = fleet.start(3);
-        runCrashLoop(20);
-        healthy.forEach(member -> member.grantTimesMillis.clear());
-
-        runCrashLoop(20);
-
-        assertThat(healthy.stream()
-                        .mapToInt(member -> member.grantTimesMillis.size())
-                        .sum())
-                .as("shards that have returned to the healthy workers")
-                .isLessThanOrEqualTo(3 * fleet.shardCount / 4);
-    }
-
-    private void runCrashLoop(int startCount) {
-        for (int count = 0; count < startCount; count++) {
-            Member faulty = fleet.join(fleet.createJoin("faulty"));
-            fleet.runFor(1500);
-            faulty.crash();
-            faulty.reportExit();
-            fleet.runFor(500);
-        }
     }
 
     @Test
@@ -170,23 +142,5 @@ class ShardMovesTest {
         }
 
         assertThat(leaving.grants.size()).as("remaining shards").isZero();
-    }
-
-    @Test
-    @ExpectedFailure("A successor that does not prepare has its predecessor release all shards at once")
-    void moveLimitBoundsATakeoverWithoutPreparations() {
-        fleet.configure(0, 2);
-        Member predecessor = fleet.start(1).getFirst();
-        predecessor.ignoresReleaseRequests = true;
-
-        fleet.join(fleet.createJoin("w0"));
-        fleet.runFor(BATCH_MILLIS);
-
-        assertThat(listRequestedReleases(predecessor).size())
-                .as("running releases")
-                .isEqualTo(2);
-        assertThat(predecessor.replacedMemberId)
-                .as("a client that learns of its replacement releases all shards")
-                .isZero();
     }
 }

@@ -1,16 +1,11 @@
 package io.viewstamp.statemachine.shards;
 
 import static io.viewstamp.statemachine.TestFleet.BATCH_MILLIS;
-import static io.viewstamp.statemachine.TestFleet.TTL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.JoinShardSetRequest;
-import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,28 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No shard may stay unserved while a worker could serve it. See journal/bugs/open-planner-and-overload-bugs.md. */
 class UnservedShardsTest {
     private final TestFleet fleet = new TestFleet(30);
-
-    private JoinShardSetRequest.Builder createProcessJoin(long processNumber) {
-        return fleet.createPreparingJoin("pod")
-                .setProcess(ProcessIdentity.newBuilder().setId(processNumber).setNumber(processNumber));
-    }
-
-    @Test
-    @ExpectedFailure("A reinstated predecessor's worker keeps the process identity of the failed successor")
-    void reinstatedPredecessorJoinsAgainAfterItsSessionExpires() {
-        Member predecessor = fleet.join(createProcessJoin(1));
-        fleet.runFor(BATCH_MILLIS);
-        Member successor = fleet.join(createProcessJoin(2));
-        successor.failsToPrepare = _ -> true;
-        fleet.runFor(BATCH_MILLIS);
-        successor.close();
-        fleet.runFor(BATCH_MILLIS);
-
-        predecessor.crash();
-        fleet.runFor(2 * TTL_MILLIS);
-
-        assertThat(fleet.getJoinFailure(createProcessJoin(1))).isEqualTo(Failure.getDefaultInstance());
-    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -105,23 +78,5 @@ class UnservedShardsTest {
         fleet.runFor(BATCH_MILLIS);
 
         assertThat(fleet.getOwners()).hasSize(fleet.shardCount).containsEntry(shard, "w1");
-    }
-
-    /** The standby process has the lowest number, but its first join is the last. */
-    @Test
-    @ExpectedFailure("Processes are ordered by their numbers if both have one, and by their first joins otherwise")
-    void earliestProcessDoesNotDisplaceOneThatStartedDuringACatalogOutage() {
-        fleet.join(createOrderedJoin(2, 2));
-        fleet.join(createOrderedJoin(3, 0));
-
-        assertThat(fleet.getJoinFailure(createOrderedJoin(1, 1))).isNotEqualTo(Failure.getDefaultInstance());
-    }
-
-    private JoinShardSetRequest.Builder createOrderedJoin(long processId, long processNumber) {
-        return fleet.createJoin("pod")
-                .setProcess(ProcessIdentity.newBuilder()
-                        .setId(processId)
-                        .setNumber(processNumber)
-                        .setStartGeneration(fleet.group.commitNumber));
     }
 }
