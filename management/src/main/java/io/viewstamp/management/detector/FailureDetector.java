@@ -88,6 +88,9 @@ public final class FailureDetector {
 
         long lastPollNanos = lastTrafficNanos;
 
+        /** A node near its limit is saturated only in some of its heartbeats. */
+        long saturatedUntilNanos = lastTrafficNanos;
+
         long nextSendTick;
         long sentCapacityVersion;
 
@@ -249,6 +252,9 @@ public final class FailureDetector {
         peer.stalled = stalled;
         boolean wasStarved = peer.isStarved();
         peer.load = heartbeat.hasLoopLoad() ? heartbeat.getLoopLoad() : null;
+        if (heartbeat.getLoopLoad().getSaturated()) {
+            peer.saturatedUntilNanos = nowNanos + slowTimeoutNanos;
+        }
         peer.loopStalled = isStall(0, toNanos(heartbeat.getLoopStallMillis()));
         peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), heartbeat.getSyncCount(), nowNanos);
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
@@ -425,7 +431,8 @@ public final class FailureDetector {
     /**
      * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. Delays that
      * three quarters of the peers do not see, such as those of this node's start, do not count. The suspect's own delays do,
-     * since a starved node reports itself.
+     * since a starved node reports itself. A saturated node has the whole failure timeout: its first long collection comes
+     * without an earlier delay, and its load would saturate its successor too.
      */
     private long computeToleratedStall(Peer suspect, long nowNanos) {
         long[] reportsNanos = peers.values().stream()
@@ -438,7 +445,9 @@ public final class FailureDetector {
         long typicalNanos = Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos);
         // The measured delays of the suspect include the pauses of this node.
         long suspectNanos = suspect.delay.getTolerableNanos(nowNanos) - ownDelay.getCurrentNanos(nowNanos);
-        return Math.max(minStallNanos, STALL_TO_DELAY_RATIO * Math.max(typicalNanos, suspectNanos));
+        long minNanos =
+                suspect.saturatedUntilNanos - nowNanos > 0 ? TICKS_PER_FAILURE_TIMEOUT * tickNanos : minStallNanos;
+        return Math.max(minNanos, STALL_TO_DELAY_RATIO * Math.max(typicalNanos, suspectNanos));
     }
 
     /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */

@@ -7,6 +7,7 @@ import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +88,45 @@ class DetectionTest extends ScriptedFailureTest {
         assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getView())
                 .isEqualTo(initialView + 1);
         assertThat(countViewChanges()).isEqualTo(countAfterPause);
+    }
+
+    /** A full collection of a heap of 512 MiB on one core takes about this long. */
+    @Test
+    void isolatedPauseOfASaturatedPrimaryCausesNoViewChange() {
+        startSaturatedCluster();
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(280);
+        writeFor(1_000);
+
+        assertThat(countViewChanges()).isEqualTo(initialCount);
+    }
+
+    @Test
+    void saturatedPrimaryThatStopsIsReplacedBeforeAGrantEnds() {
+        startSaturatedCluster();
+        Leadership leadership = client.await(client.await(client.namespace.openSessionAsync(Duration.ofSeconds(2)))
+                .campaignAsync(ScriptedClient.ELECTION, ""));
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(10_000);
+        writeFor(500);
+        assertThat(countViewChanges()).isGreaterThan(initialCount);
+
+        writeFor(3_000);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    private void startSaturatedCluster() {
+        startCluster();
+        cluster.getNodeNames().forEach(this::saturateLoops);
+        writeFor(3_000);
+    }
+
+    /** Uses 95% of each loop's time, in tasks that are too short to lengthen a deadline. */
+    private void saturateLoops(String node) {
+        cluster.getNode(node).chargeReplicaLoops(2);
+        cluster.scheduler.schedule(2_100 * Scheduler.MICROSECOND, () -> saturateLoops(node));
     }
 
     @Test
