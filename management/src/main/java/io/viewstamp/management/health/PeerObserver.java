@@ -165,11 +165,12 @@ final class PeerObserver {
 
     private void judgeResponseDelay(PeerRecord record, long delayNanos, long nowNanos) {
         ProcessDelays delays = record.getDelays();
-        boolean slow = false;
+        // Many probes of a starved node happen to arrive shortly before it runs.
+        boolean slow = delays.load.getStarved() && delays.load.getShortOfCpu();
         if (delayNanos <= PeerRecord.RESPONSE_MARGIN_NANOS) {
             delays.sustainedRate += (delays.load.getEventsPerSecond() - delays.sustainedRate) / RATE_SMOOTHING_DIVISOR;
         } else {
-            slow = delays.reportsLoad
+            slow |= delays.reportsLoad
                     && !delays.load.getSaturated()
                     && !isLoadSurging(record)
                     && exceedsOtherPeers(record, delayNanos, nowNanos)

@@ -42,8 +42,12 @@ class SickNodeTest extends ScriptedFailureTest {
     }
 
     private void startSettledCluster(int nodeCount, NodeOptions options) {
+        startSettledCluster(nodeCount, seed, options);
+    }
+
+    private void startSettledCluster(int nodeCount, long clusterSeed, NodeOptions options) {
         cluster = ScriptedCluster.startWithReplacementTimeout(
-                nodeCount, seed, options, Duration.ofMillis(REPLACEMENT_TIMEOUT_MILLIS));
+                nodeCount, clusterSeed, options, Duration.ofMillis(REPLACEMENT_TIMEOUT_MILLIS));
         cluster.runForMillis(15_000);
         connectClient();
         backups = listMembers(primary).stream()
@@ -135,7 +139,19 @@ class SickNodeTest extends ScriptedFailureTest {
 
     @Test
     void nodesWithBusyButPromptLoopsFindAStarvedNodeSick() {
-        startSettledCluster(3, NodeOptions.DEFAULT);
+        checkStarvedNodeBesideBusyLoops(seed);
+    }
+
+    /** The phases of a cluster's probes decide how many of them the starved node answers promptly. */
+    @Test
+    void starvedNodeIsSickAlthoughManyProbesArriveShortlyBeforeItRuns() {
+        for (int index = 0; index < 8; index++) {
+            checkStarvedNodeBesideBusyLoops(8 * seed + index);
+        }
+    }
+
+    private void checkStarvedNodeBesideBusyLoops(long clusterSeed) {
+        startSettledCluster(3, clusterSeed, NodeOptions.DEFAULT);
         backups.forEach(this::keepLoopsBusy);
         runWrites(2_000);
 
