@@ -361,6 +361,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 ## Memory, disks and overload
 
 - [A few clients on slow links paused all optional moves](slow-clients-pause-moves.md)
+- [A few clients on slow links postponed every expiry](slow-clients-postpone-expiry.md)
+- [A full collection on a saturated node moved all its primaries](collection-deposes-saturated-node.md)
+- [A node that reported its starvation became sick late](starved-node-answers-probes.md)
 - [The expiry of workers with many shards stalled all members](mass-expiry-stalls-nodes.md)
 - [Reads of a large shard set blocked the gets and puts of its namespace](scans-block-gets-and-puts.md)
 - [Hundreds of clients with one large write each delay small calls (open)](large-writes-delay-small-calls.md)

@@ -15,6 +15,4 @@ The scale-out to 4,000 workers still cost no grant: 57,036 handoffs, settled aft
 
 **Cost.** Saturated links between nodes with punctual loops no longer pause moves. The limit of 1,024 releases in flight still applies.
 
-**Not changed.** The six clients still postpone expiry, [as documented](../../docs/guide/concepts.md), so a killed worker's shards moved after 62 s. That evidence protects clients that wait where no node sees them.
-The new `delay_millis` did not make this easier. With one slow client, the shards moved after 2 s, and with nodes and clients of 0.4.0 after 62 s, in one run each.
-`LateRenewalTest.oneClientOnASlowLinkDoesNotPostponeExpiry` keeps that. By reading, one slow client of a backup can still suffice, because each report of a backup counts for a second.
+The six clients also [postponed expiry](slow-clients-postpone-expiry.md).

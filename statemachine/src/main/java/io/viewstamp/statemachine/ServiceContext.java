@@ -126,6 +126,9 @@ public interface ServiceContext {
         return false;
     }
 
+    /** Adds to the evidence for {@link #mayRenewalsBeWaiting}: a client has tried for {@code delayNanos} to reach this primary. */
+    default void recordRenewalDelay(long delayNanos) {}
+
     /** Returns true if an event loop of this node, or of a backup with renewals, has been late in about the last second. */
     default boolean hasRecentLoopDelay() {
         return false;

@@ -226,6 +226,11 @@ final class GroupServiceContext implements ServiceContext {
     }
 
     @Override
+    public void recordRenewalDelay(long delayNanos) {
+        group.recordRenewalDelay(delayNanos);
+    }
+
+    @Override
     public boolean hasRecentLoopDelay() {
         return group.hasRecentLoopDelay();
     }

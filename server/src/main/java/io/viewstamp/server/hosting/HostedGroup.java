@@ -854,6 +854,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public void recordRenewalDelay(long delayNanos) {
+        requests.recordRenewalDelay(delayNanos);
+    }
+
+    @Override
     public boolean hasRecentLoopDelay() {
         return requests.hasRecentLoopDelay();
     }

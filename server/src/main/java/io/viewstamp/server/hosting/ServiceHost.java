@@ -16,6 +16,9 @@ interface ServiceHost extends ReplicaRunner {
     /** Returns true while a backlog on this node or on a backup may delay the renewals of live clients. */
     boolean mayRenewalsBeWaiting();
 
+    /** See {@link io.viewstamp.statemachine.ServiceContext#recordRenewalDelay}. */
+    void recordRenewalDelay(long delayNanos);
+
     /** See {@link io.viewstamp.statemachine.ServiceContext#hasRecentLoopDelay}. */
     boolean hasRecentLoopDelay();
 

@@ -1,6 +1,5 @@
 package io.viewstamp.server.serving;
 
-import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.HistoryPins;
 import java.util.concurrent.TimeUnit;
@@ -55,10 +54,13 @@ final class BackupReports {
     }
 
     /** Called in any role. */
-    void onRenewal(RenewSessionsRequest renewal) {
+    void onRenewal() {
+        renewingUntilNanos = nanoClock.getAsLong() + RENEWAL_PERIOD_NANOS;
+    }
+
+    /** Called on the primary, which alone sees every renewal of a session. */
+    void recordRenewalDelay(long delayNanos) {
         long nowNanos = nanoClock.getAsLong();
-        renewingUntilNanos = nowNanos + RENEWAL_PERIOD_NANOS;
-        long delayNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(renewal.getDelayMillis()));
         nodeBacklog.recordClientDelay(Math.min(delayNanos, nowNanos - viewStartNanos - FAILOVER_NANOS), nowNanos);
     }
 

@@ -239,10 +239,9 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
         if (!serving && mayWait && isPrimaryExpected()) {
             return false;
         }
-        // The late renewals of a group without a primary are no reason to postpone expiry in the node's other groups.
         if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS
                 && (serving || replica.findPrimaryForForwarding() != null)) {
-            reports.onRenewal(request.toMessage().getRenewSessions());
+            reports.onRenewal();
         }
         if (request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY) {
             replica.probePrimary();
@@ -540,6 +539,11 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
     /** See {@link io.viewstamp.statemachine.ServiceContext#mayRenewalsBeWaiting}. */
     public boolean mayRenewalsBeWaiting() {
         return reports.mayRenewalsBeWaiting();
+    }
+
+    /** See {@link io.viewstamp.statemachine.ServiceContext#recordRenewalDelay}. */
+    public void recordRenewalDelay(long delayNanos) {
+        reports.recordRenewalDelay(delayNanos);
     }
 
     /** See {@link io.viewstamp.statemachine.ServiceContext#hasRecentLoopDelay}. */

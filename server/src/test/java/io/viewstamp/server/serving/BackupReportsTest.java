@@ -2,7 +2,6 @@ package io.viewstamp.server.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.HistoryPins;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class BackupReportsTest {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long CLIENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
     private long nowNanos = -123_456_789;
     private final RenewalBacklog backlog = new RenewalBacklog(nowNanos);
@@ -52,7 +52,7 @@ class BackupReportsTest {
 
     @Test
     void backlogOfABackupReachesThePrimaryWithoutGapsAndThenLapses() {
-        backup.onRenewal(RenewSessionsRequest.getDefaultInstance());
+        backup.onRenewal();
         backlog.recordLoopDelay(100 * TICK_NANOS, nowNanos);
         for (int tickCount = 0; tickCount < 200; tickCount++) {
             runTicks(1, HistoryPins.NO_REVISION);
@@ -66,8 +66,8 @@ class BackupReportsTest {
     @Test
     void primaryDistinguishesABackupsLoopDelayFromItsSlowClients() {
         for (int index = 0; index < 50; index++) {
-            backup.onRenewal(
-                    RenewSessionsRequest.newBuilder().setDelayMillis(900).build());
+            backup.onRenewal();
+            backlog.recordClientDelay(CLIENT_DELAY_NANOS, nowNanos);
         }
         runTicks(20, HistoryPins.NO_REVISION);
         assertThat(primary.mayRenewalsBeWaiting()).isTrue();
@@ -91,7 +91,7 @@ class BackupReportsTest {
 
     @Test
     void pauseOfADeposedPrimaryIsNoBacklogInItsNextView() {
-        backup.onRenewal(RenewSessionsRequest.getDefaultInstance());
+        backup.onRenewal();
         backup.onViewStarted();
         nowNanos += TICK_NANOS;
         backlog.recordLoopDelay(100 * TICK_NANOS, nowNanos);
@@ -101,20 +101,18 @@ class BackupReportsTest {
 
     @Test
     void delayOfARenewalThatMayHaveWaitedForTheFormerPrimaryIsNoBacklog() {
-        RenewSessionsRequest lateRenewal =
-                RenewSessionsRequest.newBuilder().setDelayMillis(900).build();
         primary.onViewStarted();
         nowNanos += 140 * TICK_NANOS;
-        primary.onRenewal(lateRenewal);
+        primary.recordRenewalDelay(CLIENT_DELAY_NANOS);
         assertThat(primary.mayRenewalsBeWaiting()).isFalse();
         nowNanos += 20 * TICK_NANOS;
-        primary.onRenewal(lateRenewal);
+        primary.recordRenewalDelay(CLIENT_DELAY_NANOS);
         assertThat(primary.mayRenewalsBeWaiting()).isTrue();
     }
 
     @Test
     void oneLateRenewalPostponesExpiryOnlyBriefly() {
-        primary.onRenewal(RenewSessionsRequest.newBuilder().setDelayMillis(-1).build());
+        primary.recordRenewalDelay(TimeUnit.DAYS.toNanos(50));
         assertThat(primary.mayRenewalsBeWaiting()).isTrue();
         nowNanos += 10 * TICK_NANOS;
         assertThat(primary.mayRenewalsBeWaiting()).isFalse();

@@ -243,7 +243,7 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     private void renewSessions(Request request, Caller caller, boolean isNoted) {
-        sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
+        sessionTimers.extendDeadlines(request.getRenewSessions());
         lateSessions.recordRenewal(request.getRenewSessions(), state.keys.getRevision(), clock.getMillis());
         planScheduler.onRenewed(request.getRenewSessions());
         if (isNoted) {

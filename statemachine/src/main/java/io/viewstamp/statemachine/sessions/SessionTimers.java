@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.sessions;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.ServiceContext;
@@ -59,6 +60,9 @@ public final class SessionTimers {
     /** The longest extra postponement of expiry for an outage. It covers the clients' backoff before they reconnect. */
     private static final long MAX_OUTAGE_GRACE_MILLIS = 10_000;
 
+    /** A renewal that arrives this long after its usual time, a third of the TTL after the previous one, has waited. */
+    private static final long MIN_ARRIVAL_DELAY_MILLIS = 500;
+
     private static final long MIN_CLOCK_ENTRY_INTERVAL_MILLIS = 100;
     private static final long MAX_CLOCK_ENTRY_INTERVAL_MILLIS = 60_000;
 
@@ -68,6 +72,9 @@ public final class SessionTimers {
 
         /** The timer's position in the queue. A renewal changes only the deadline; the position follows when due. */
         long queuedDeadlineMillis;
+
+        /** When a renewal last arrived late. */
+        long lateArrivalMillis = Long.MIN_VALUE;
 
         /** An expiry entry is in the log. */
         boolean isExpiring;
@@ -265,16 +272,31 @@ public final class SessionTimers {
         }
     }
 
-    /** Extends deadlines when a renewal arrives. That is safe even if the renewal is never acknowledged. */
-    public void extendDeadlines(List<SessionRef> references) {
+    /**
+     * Extends deadlines when a renewal arrives. That is safe even if the renewal is never acknowledged.
+     *
+     * <p>The client's {@code delay_millis} is evidence of a backlog only if a renewal has arrived late within it. Those on
+     * a slow link are acknowledged late, but arrive at their usual intervals.
+     */
+    public void extendDeadlines(RenewSessionsRequest renewal) {
         long nowMillis = clock.getMillis();
-        for (SessionRef reference : references) {
+        long delayMillis = Integer.toUnsignedLong(renewal.getDelayMillis());
+        boolean hasArrivedLate = false;
+        for (SessionRef reference : renewal.getSessionsList()) {
             Session session = sessions.findSession(reference);
             if (session != null) {
                 Timer timer = timers.get(session.id);
+                long gapMillis = computeDeadline(session, nowMillis) - timer.deadlineMillis;
+                if (gapMillis - session.ttlMillis / 3 >= MIN_ARRIVAL_DELAY_MILLIS) {
+                    timer.lateArrivalMillis = nowMillis;
+                }
+                hasArrivedLate |= timer.lateArrivalMillis > nowMillis - delayMillis;
                 timer.isRenewed = true;
                 extendDeadline(timer, nowMillis);
             }
+        }
+        if (hasArrivedLate) {
+            context.recordRenewalDelay(TimeUnit.MILLISECONDS.toNanos(delayMillis));
         }
     }
 

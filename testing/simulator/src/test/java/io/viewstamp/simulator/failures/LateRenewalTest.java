@@ -12,6 +12,7 @@ import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.CpuCosts;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -128,13 +129,18 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
 
     @Test
     void oneClientOnASlowLinkDoesNotPostponeExpiry() {
-        runOnClusters(this::checkExpiryWithOneSlowClient);
+        runOnClusters(() -> checkExpiryWithSlowClients(1));
     }
 
-    private void checkExpiryWithOneSlowClient() {
+    @Test
+    void manyClientsOnSlowLinksDoNotPostponeExpiry() {
+        runOnClusters(() -> checkExpiryWithSlowClients(20));
+    }
+
+    private void checkExpiryWithSlowClients(int slowClientCount) {
         ScriptedClient worker = startWorker("failing", 4);
         startWorker("remaining", 4);
-        startSlowClients(1);
+        startSlowClients(slowClientCount);
 
         worker.disconnectFrom(cluster.getNodeNames(), 60_000);
         cluster.runForMillis(2 * TTL.toMillis());
@@ -142,6 +148,28 @@ class LateRenewalTest extends ScriptedFailureTest implements ShardListener {
         assertThat(client.await(client.namespace.getShardSetAsync(SHARD_SET)).getMembersList())
                 .map(ShardSetInfo.Member::getOwnedShardCount)
                 .containsExactly(4);
+    }
+
+    @Test
+    void renewalsThatArriveInBurstsPostponeTheExpiryOfAnotherWorker() {
+        runOnClusters(this::checkExpiryDuringCongestion);
+    }
+
+    private void checkExpiryDuringCongestion() {
+        ScriptedClient worker = startWorker("unheard", 4);
+        List<ScriptedClient> delayedClients = IntStream.range(0, 20)
+                .mapToObj(index -> startWorker("delayed" + index, 4))
+                .toList();
+        cluster.runForMillis(5_000);
+
+        worker.disconnectFrom(cluster.getNodeNames(), 60_000);
+        for (int cycle = 0; cycle < 5; cycle++) {
+            delayedClients.forEach(delayed -> delayed.disconnectFrom(cluster.getNodeNames(), 1_200));
+            cluster.runForMillis(2_000);
+        }
+
+        assertThat(client.await(client.namespace.getShardSetAsync(SHARD_SET)).getMembersList())
+                .hasSize(1 + delayedClients.size());
     }
 
     @Test
