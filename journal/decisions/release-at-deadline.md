@@ -31,11 +31,9 @@ Each step also served another purpose: routing, the order of callbacks, or the a
 
 ## What cannot hold
 
-Serial callbacks promise that no two overlap, and the calls of one shard promise the same. A release cannot both start at once and wait for a running callback. So it waits for its own `onAcquired` and,
-with serial callbacks, for the one callback that is running. It overtakes all queued ones. `isOwner`, and `waitUntilLost` under `runWorker`, do not wait at all.
+The calls of one shard never overlap, so a release waits for its own `onAcquired`. `isOwner`, and `waitUntilLost` under `runWorker`, do not wait at all.
 
-For the same reason, the shards behind a hung serial callback cannot move: that needs either a second callback beside it, or a move without `onReleased`. Both limits have an expected-failure test,
-`ShardRejoinTest.serialReleaseStartsBesideARunningPreparation` and `ShardCallbackTest.releasesBehindAHungSerialCallbackMove`.
+At first it also waited for a running serial callback of another shard. That wait is [now limited](../bugs/serial-loss-waits-for-callback.md), and the shards behind a hung one [stay served](../bugs/hung-serial-callback-unserves-shards.md).
 
 ## Cost
 

@@ -41,7 +41,7 @@ release has a deadline, which starts when it becomes the oldest. Restarting it a
 
 ## Cost
 
-- The shards behind a hung callback are unserved until it returns or the worker is evicted. Before, they moved after about a minute.
+- The shards behind a hung callback stay until it returns or the worker is evicted. Before, they moved after about a minute. They were unserved meanwhile, until [a later fix](../bugs/hung-serial-callback-unserves-shards.md).
 - A serial `onAcquired` that takes over 30 s, and over the release timeout, makes the client decline the grants behind it. Before, they stayed unserved without any sign for as long as it ran.
 - A close can return while a callback of more than 30 s still runs. If the process then exits, its remaining shards move after the TTL.
 - Each grant has a timer for its first 30 s. Before, only grants of a `callbackExecutor` had.

@@ -8,7 +8,9 @@ import java.util.concurrent.CompletionStage;
  *
  * <p>The calls for one shard alternate and never overlap. Within a client that also holds across memberships and
  * sessions that have the same listener or the same worker name. Calls for different shards run in parallel if the set
- * was joined with {@link ShardOptions}, and otherwise one at a time, even if one hangs.
+ * was joined with {@link ShardOptions}, and otherwise one at a time, even if one hangs. The only exception is an {@code
+ * onReleased} that still waits half of the drift margin after a loss: it then runs beside other calls, because another
+ * worker is about to get the shard.
  */
 public interface ShardListener {
     /**

@@ -236,13 +236,53 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
-    void pauseOfTheProcessStartsNoSecondCallback() throws InterruptedException {
+    void shardsBehindAHungSerialCallbackStayServedUntilTheirRelease() {
+        ShardMembership membership = acquireShards(SERIAL, 3);
+        List<List<Integer>> ownedShardsAtRelease = new CopyOnWriteArrayList<>();
+        callbackBody = event -> {
+            unblocked.join();
+            ownedShardsAtRelease.add(membership.getOwnedShards());
+        };
+        requestReleases(0, 1, 2, 1);
+        waitForEvent("released 0");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
+
+        loop.advanceMillis(4 * RELEASE_TIMEOUT_MILLIS);
+        assertThat(cluster.takeFromAllNodes(Request.BodyCase.WRITE)).isEmpty();
+        assertThat(membership.getOwnedShards()).containsExactly(1, 2);
+
+        unblockCallbacks();
+        waitForEvent("resigned s/2");
+        assertThat(ownedShardsAtRelease).containsExactly(List.of(1, 2), List.of(2), List.of());
+        assertThat(events).containsSubsequence("released 1", "resigned s/1").contains("released 2");
+    }
+
+    @Test
+    void pauseOfTheProcessStartsNoSecondCallbackWithinHalfOfTheDriftMargin() throws InterruptedException {
         queueBehindBlockedRelease(SERIAL);
         loop.pauseMillis(3 * RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("resigned s/0");
-        loop.advanceMillis(3 * RELEASE_TIMEOUT_MILLIS);
-
+        loop.advanceMillis(449);
         assertSecondReleaseWaits();
+
+        loop.advanceMillis(1);
+        waitForEvent("lost 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void serialLossesStartBeforeASuccessorCanAlthoughEachBlocks(boolean hasSingleThread) {
+        if (hasSingleThread) {
+            pooledNamespace = createClient(singleThread).getNamespace(ScriptedCluster.NAMESPACE);
+        }
+        cluster.renewsSessions = false;
+        blockCallbacks("acquired 3");
+        acquireShards(SERIAL, 4);
+        blockCallbacks("lost");
+
+        loop.advanceMillis(8999);
+
+        waitUntil(() -> events.containsAll(List.of("lost 0", "lost 1", "lost 2")));
     }
 
     @Test

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,20 +197,20 @@ class ShardCallbackTest extends ScriptedTest {
     }
 
     @Test
-    @ExpectedFailure("The shards whose releases are queued behind a hung serial callback stay unserved")
-    void releasesBehindAHungSerialCallbackMove() {
+    void releaseThatWaitsForItsTurnRunsOnceAtALoss() {
         Member member = joinSet("w", SERIAL, listener, 10, 0, 1);
+        calls.clear();
         executor.deferNextTask();
         member.grants().respond(createGrant("s/0", 10, true));
         member.grants().respond(createGrant("s/1", 10, true));
-        loop.advanceMillis(30_000);
-        takeResignations();
 
-        loop.advanceMillis(120_000);
+        member.grants().reject(FailureCode.SESSION_NOT_FOUND);
+        assertThat(member.membership().isOwner(1)).isFalse();
+        loop.advanceMillis(450);
+        assertThat(calls).containsExactly("released 1 SESSION_ENDED");
+        executor.runDeferredTask();
 
-        assertThat(cluster.takeFromAllNodes(Request.BodyCase.WRITE))
-                .extracting(write -> write.getCommand().getResign().getElection())
-                .contains("s/1");
+        assertThat(calls).containsExactly("released 1 SESSION_ENDED", "released 0 SESSION_ENDED");
     }
 
     @ParameterizedTest

@@ -14,7 +14,6 @@ import io.viewstamp.protocol.PreparationList;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.ShardMembershipInfo;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,7 +206,6 @@ class ShardRejoinTest extends ScriptedTest {
     }
 
     @Test
-    @ExpectedFailure("With serial callbacks, the release after a loss waits for a running callback of another shard")
     void serialReleaseStartsBesideARunningPreparation() {
         options = options.withParallelCallbacks(false);
         Member member = joinWithShard();
@@ -215,6 +213,9 @@ class ShardRejoinTest extends ScriptedTest {
         requestPreparation(member, 1);
 
         member.grants().reject(FailureCode.SESSION_NOT_FOUND);
+        loop.advanceMillis(TTL_MILLIS / 20 - 1);
+        assertThat(calls).doesNotContain("lost 0");
+        loop.advanceMillis(1);
 
         assertThat(calls).contains("lost 0");
     }

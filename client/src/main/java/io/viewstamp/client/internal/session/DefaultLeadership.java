@@ -26,8 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class DefaultLeadership implements Leadership {
     /** The candidacy or shard membership that received the grant. */
     public interface Holder {
-        /** Runs on the loop, before the loss callbacks are queued. */
+        /** Runs on the loop, before the loss callbacks are queued or, after {@link #queueLoss}, when they start. */
         default void onLoss() {}
+
+        /** Runs on the loop once the cluster may give the grant to another process, after the loss callbacks are queued. */
+        default void onExpiry() {}
 
         /** Returns the queue of the loss callbacks. */
         CallbackQueue getCallbackQueue();
@@ -178,11 +181,23 @@ public final class DefaultLeadership implements Leadership {
         reportLoss();
     }
 
+    /** Ends the leadership when its loss callbacks have their turn, unless it ends earlier. */
+    public void queueLoss(LossReason reason) {
+        listenerExecutor.execute(() -> {
+            List<Consumer<LossReason>> callbacks = isLeader() && recordLoss(reason) ? takeLossCallbacks() : null;
+            if (callbacks != null) {
+                context.runOnLoop(holder::onLoss);
+                runLossCallbacks(callbacks);
+            }
+        });
+    }
+
     /** Ends a grant that the cluster may give to another process without waiting, also one whose handoff is queued. */
     public void expireGrant(LossReason reason) {
         session.removeGrant(this);
         endLeadership(reason);
         context.expediteCallbacks(holder.getCallbackQueue());
+        holder.onExpiry();
     }
 
     /** Requires that the leadership has been lost. */
@@ -201,20 +216,24 @@ public final class DefaultLeadership implements Leadership {
     }
 
     private void reportLoss() {
-        List<Consumer<LossReason>> callbacks;
-        synchronized (this) {
-            callbacks = lossCallbacks;
-            lossCallbacks = null;
-        }
+        List<Consumer<LossReason>> callbacks = takeLossCallbacks();
         if (callbacks != null) {
             holder.onLoss();
-            listenerExecutor.execute(() -> {
-                callbacks.forEach(callback ->
-                        SerialExecutor.runListener(() -> callback.accept(holder.getReportedReason(getLossReason()))));
-                SerialExecutor.runListener(() -> holder.stopWork(getLoss().reason()));
-                holder.runAfterWork(() -> context.runOnLoop(this::finishWork));
-            });
+            listenerExecutor.execute(() -> runLossCallbacks(callbacks));
         }
+    }
+
+    private synchronized @Nullable List<Consumer<LossReason>> takeLossCallbacks() {
+        List<Consumer<LossReason>> callbacks = lossCallbacks;
+        lossCallbacks = null;
+        return callbacks;
+    }
+
+    private void runLossCallbacks(List<Consumer<LossReason>> callbacks) {
+        callbacks.forEach(callback ->
+                SerialExecutor.runListener(() -> callback.accept(holder.getReportedReason(getLossReason()))));
+        SerialExecutor.runListener(() -> holder.stopWork(getLoss().reason()));
+        holder.runAfterWork(() -> context.runOnLoop(this::finishWork));
     }
 
     public void finishWork() {

@@ -222,6 +222,10 @@ public final class DefaultSession implements Session {
         return ttlNanos;
     }
 
+    public long getDriftMarginNanos() {
+        return ttlNanos - validityNanos;
+    }
+
     /** Returns the deadline on the time scale of {@link ClientContext#getNowNanos}. */
     long getCoreDeadlineNanos() {
         return deadlineNanos;

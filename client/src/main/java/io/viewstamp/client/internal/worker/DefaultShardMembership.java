@@ -563,7 +563,13 @@ final class DefaultShardMembership implements ShardMembership {
         leaving = true;
         awaitsSuccessors = false;
         continueLeave();
-        holders.values().forEach(holder -> holder.getOwnership().endLeadership(reason));
+        for (ShardHolder holder : holders.values()) {
+            if (reason == LossReason.RELEASE_REQUESTED) {
+                holder.requestRelease();
+            } else {
+                holder.getOwnership().endLeadership(reason);
+            }
+        }
     }
 
     /** Stops new grants while shards are being released, and leaves afterwards, unless a close will do that. */

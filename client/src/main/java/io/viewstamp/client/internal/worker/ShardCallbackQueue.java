@@ -8,10 +8,14 @@ import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.client.spi.IoThreads;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +99,26 @@ final class ShardCallbackQueue implements CallbackQueue {
         requestThread();
     }
 
+    /** Moves the queued releases of each owner that satisfies {@code isSelected}, and runs no callback, to a new queue. */
+    void separateReleases(Predicate<Owner> isSelected, BiConsumer<Owner, ShardCallbackQueue> onSeparated) {
+        List<Callback> separated = new ArrayList<>();
+        synchronized (this) {
+            releases.removeIf(callback -> isSelected.test(callback.owner())
+                    && !isRunningCallbackOf(callback.owner())
+                    && separated.add(callback));
+        }
+        Map<Owner, ShardCallbackQueue> queues = new HashMap<>();
+        for (Callback callback : separated) {
+            ShardCallbackQueue queue = queues.computeIfAbsent(callback.owner(), owner -> {
+                ShardCallbackQueue created = new ShardCallbackQueue(context, lastReturnNanos);
+                onSeparated.accept(owner, created);
+                return created;
+            });
+            queue.submitRelease(callback.owner(), callback.body());
+            context.expediteCallbacks(queue);
+        }
+    }
+
     /** May be repeated, in case the application's executor has discarded the earlier request. */
     void requestThread() {
         context.getListenerExecutor().execute(this::runCallbacks);
@@ -112,6 +136,11 @@ final class ShardCallbackQueue implements CallbackQueue {
 
     synchronized boolean isRunningCallbackOf(Owner owner) {
         return runningCallback != null && runningCallback.owner().equals(owner);
+    }
+
+    /** True if a callback that is added now waits for one of another owner. */
+    synchronized boolean isBusyForOwner(Owner owner) {
+        return runningCallback == null ? isWaitingForThread() : !isRunningCallbackOf(owner);
     }
 
     synchronized boolean isRunningOverdueCallback() {

@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A grant on which work has started moves only after its release has returned or, with forced release, after its own
  * callback has run for the release timeout. Time in the queue never moves it.
+ *
+ * <p>With serial callbacks, a requested release leaves the grant valid until its turn. The release of an expired grant
+ * waits for its turn for half of the drift margin, and then gets a queue of its own.
  */
 final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.Owner {
     private enum Phase {
@@ -51,7 +54,6 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     private final DefaultShardMembership membership;
     private final ClientContext context;
     private final int shard;
-    private final ShardCallbackQueue queue;
     private final DefaultLeadership ownership;
     private final @Nullable ShardPreparation preparation;
     private final DeadlineTimer timer;
@@ -62,6 +64,12 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
 
     private final Signal finished = new Signal();
     private final CountDownLatch lost = new CountDownLatch(1);
+
+    /** Replaced if the release cannot wait for serial callbacks. Read from any thread. */
+    private volatile ShardCallbackQueue queue;
+
+    /** True from the expiry of a grant with serial callbacks until its release is separated from them. */
+    private boolean awaitsSeparation;
 
     /** Replaced each time that it fires, because the queue may make progress again. */
     private Signal hangDetected = new Signal();
@@ -142,8 +150,20 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     }
 
     void requestRelease() {
+        if (isReleaseRequested) {
+            return;
+        }
         isReleaseRequested = true;
-        ownership.endLeadership(LossReason.RELEASE_REQUESTED);
+        // In this order, a running onAcquired cannot be missed before it has started a handler.
+        if (!membership.getOptions().hasParallelCallbacks()
+                && phase.get() == Phase.ACQUIRED
+                && queue.isBusyForOwner(this)
+                && handlerReturned == null) {
+            startReleaseTimer();
+            ownership.queueLoss(LossReason.RELEASE_REQUESTED);
+        } else {
+            ownership.endLeadership(LossReason.RELEASE_REQUESTED);
+        }
     }
 
     boolean isReleaseRequested() {
@@ -228,11 +248,43 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
     public void onLoss() {
         lost.countDown();
         if (phase.updateAndGet(current -> current == Phase.ACQUIRED ? current : Phase.CANCELLED) == Phase.ACQUIRED) {
+            startReleaseTimer();
+        } else {
+            context.runOnLoop(ownership::finishWork);
+        }
+    }
+
+    private void startReleaseTimer() {
+        if (!isReleasing) {
             isReleasing = true;
             queuedNanos = context.getNowNanos();
             timer.wakeAt(queuedNanos + getReleaseTimeoutNanos());
-        } else {
-            context.runOnLoop(ownership::finishWork);
+        }
+    }
+
+    /** No successor starts within the drift margin, so the callbacks stay serial unless that would give the shard two holders. */
+    @Override
+    public void onExpiry() {
+        if (!membership.getOptions().hasParallelCallbacks() && isReleasing && !finished.hasFired()) {
+            awaitsSeparation = true;
+            context.getRuntime()
+                    .getLoop()
+                    .schedule(this::separateReleases, membership.getSession().getDriftMarginNanos() / 2);
+        }
+    }
+
+    /** One pass over the queue serves all expired grants of the session. */
+    private void separateReleases() {
+        if (awaitsSeparation && !finished.hasFired()) {
+            queue.separateReleases(
+                    owner -> owner instanceof ShardHolder holder
+                            && holder.awaitsSeparation
+                            && holder.membership.equals(membership),
+                    (owner, separateQueue) -> {
+                        ShardHolder holder = (ShardHolder) owner;
+                        holder.awaitsSeparation = false;
+                        holder.queue = separateQueue;
+                    });
         }
     }
 
@@ -341,7 +393,8 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
         boolean isForcible = isReleasing && membership.getOptions().hasForcedRelease();
         long deadlineNanos;
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
-        synchronized (queue) {
+        ShardCallbackQueue lockedQueue = queue;
+        synchronized (lockedQueue) {
             // A handler learns of the loss at once, and waits in no queue.
             boolean isHandlerRunning = handlerReturned != null && !handlerReturned.isDone();
             boolean isForced = isForcible && (isHandlerRunning || queue.isRunningCallbackOf(this));
@@ -373,6 +426,8 @@ final class ShardHolder implements DefaultLeadership.Holder, ShardCallbackQueue.
                         "giving up {}, which the listener has not released within releaseTimeout={}",
                         ownership,
                         membership.getOptions().getReleaseTimeout());
+        // A queued loss may have its turn without having been recorded.
+        ownership.endLeadership(LossReason.RELEASE_REQUESTED);
         ownership.startRelease();
         if (queue.isRunningOverdueCallback()) {
             queue.listOwners().forEach(ShardCallbackQueue.Owner::onQueueBlocked);
