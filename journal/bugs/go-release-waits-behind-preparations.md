@@ -20,6 +20,6 @@ A fixed limit on concurrent preparations was rejected, because those that wait f
 
 **Limit.** Acquisitions and `Serve` are not paced, because their shards would be unserved. Hundreds of goroutines that compute delay a release, whoever has started them; the checks of a grant stay correct.
 With 500 goroutines that spin, four processors and a busy machine, the last `OnReleased` started 1.4 to 3.0 s after the deadline in eight of eight runs.
-In three of them even the first was over 1 s late, because the goroutine that watches the deadline waits for the scheduler too. Go has no priorities, so the order in which the client starts its goroutines cannot remove that.
+In three of them even the first was over 1 s late, because the goroutine that watches the deadline waits for the scheduler too. Go has no priorities, so the order in which the client starts its goroutines seemed unable to remove that. [It can](go-release-waits-for-scheduler.md).
 
 **Test.** `TestPreparationsThatComputeStartGradually`.

@@ -21,13 +21,15 @@ type shardKey struct {
 type callbackSequence struct {
 	key        shardKey
 	membership *ShardMembership
+	// nil for a preparation.
+	ownership *Leadership
 	// Closed when the callbacks have returned, or have been skipped.
 	finished chan struct{}
 }
 
 // addSequence returns a new sequence, and the unfinished ones that it must wait for.
-func (o *callbackOrder) addSequence(m *ShardMembership, shard int) (sequence *callbackSequence, predecessors []*callbackSequence) {
-	sequence = &callbackSequence{shardKey{m.lease.channel.Namespace, m.shardSet, shard}, m, make(chan struct{})}
+func (o *callbackOrder) addSequence(m *ShardMembership, shard int, ownership *Leadership) (sequence *callbackSequence, predecessors []*callbackSequence) {
+	sequence = &callbackSequence{shardKey{m.lease.channel.Namespace, m.shardSet, shard}, m, ownership, make(chan struct{})}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, other := range o.unfinished[sequence.key] {
@@ -50,6 +52,10 @@ func (o *callbackOrder) finishSequence(sequence *callbackSequence) {
 	if len(o.unfinished[sequence.key]) == 0 {
 		delete(o.unfinished, sequence.key)
 	}
+}
+
+func (s *callbackSequence) hasValidGrant() bool {
+	return s.ownership != nil && s.ownership.IsLeader()
 }
 
 // waitForSequences returns false if ctx ends first.

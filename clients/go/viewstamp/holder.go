@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type shardHolder struct {
 	// Closed once OnAcquired has returned or has been skipped. hasFailed is then final.
 	acquired  chan struct{}
 	hasFailed bool
+	// Runs OnReleased on whichever goroutine arrives first, and makes the others wait for its return.
+	releaseOnce sync.Once
 }
 
 // startHolder returns false if the worker is leaving. Otherwise the holder ends prepared, which may be nil.
@@ -33,17 +36,22 @@ func (m *ShardMembership) startHolder(shard int, period *validityPeriod, token F
 	if m.isLeaving {
 		return false
 	}
-	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard)
+	ownership := newLeadership(m.lease, period, token)
+	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard, ownership)
 	h := &shardHolder{
 		membership: m,
 		shard:      shard,
-		ownership:  newLeadership(m.lease, period, token),
+		ownership:  ownership,
 		sequence:   sequence,
 		acquired:   make(chan struct{}),
 	}
 	m.holders[shard] = h
 	m.running.Add(1)
-	context.AfterFunc(h.ownership.ctx.Context, h.releaseShard)
+	removeHolder := period.releases.addHolder(h)
+	context.AfterFunc(h.ownership.ctx.Context, func() {
+		defer removeHolder()
+		h.releaseShard()
+	})
 	go h.acquireShard(predecessors, prepared)
 	return true
 }
@@ -109,10 +117,7 @@ func (h *shardHolder) releaseShard() {
 	if !m.options.DisableForcedRelease {
 		stopTimer = time.AfterFunc(m.options.ReleaseTimeout, h.resignOverdueShard).Stop
 	}
-	<-h.acquired
-	if h.isStarted.Load() && m.listener.OnReleased != nil {
-		m.listener.OnReleased(h.shard, h.ownership.token, h.getReleaseReason())
-	}
+	h.callOnReleased()
 	m.lease.client.callbackOrder.finishSequence(h.sequence)
 	if stopTimer() {
 		h.resignShard(h.getResignReason())
@@ -120,6 +125,18 @@ func (h *shardHolder) releaseShard() {
 		<-h.ownership.released
 		m.finishOverdueRelease()
 	}
+}
+
+// callOnReleased must not take the membership's mutex, which a preempted caller of IsOwner can hold.
+func (h *shardHolder) callOnReleased() {
+	h.releaseOnce.Do(func() {
+		// The end of the period may still be cancelling its grants.
+		<-h.ownership.ctx.Context.Done()
+		<-h.acquired
+		if onReleased := h.membership.listener.OnReleased; h.isStarted.Load() && onReleased != nil {
+			onReleased(h.shard, h.ownership.token, h.getReleaseReason())
+		}
+	})
 }
 
 // getReleaseReason accounts for a handoff that has become a loss while it waited for OnAcquired.

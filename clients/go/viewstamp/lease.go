@@ -25,6 +25,12 @@ type validityPeriod struct {
 	isExpired atomic.Bool
 	// Closed when a renewal has started the next period.
 	superseded chan struct{}
+	releases   releaseStarter
+}
+
+func (p *validityPeriod) setDeadline(deadline time.Duration) {
+	p.deadline.Store(int64(deadline))
+	p.releases.scheduleStart(p, deadline-clock.Now())
 }
 
 // checkDeadline reads the clock, and returns false after it has cancelled the period's grants.
@@ -87,20 +93,20 @@ func (l *lease) getDriftMargin() time.Duration {
 
 // extendDeadline checks the old deadline first, which may have passed unnoticed, as in a paused process.
 func (l *lease) extendDeadline(sendTime time.Duration) {
-	deadline, current := int64(sendTime+l.ttl-l.getDriftMargin()), l.period.Load()
+	deadline, current := sendTime+l.ttl-l.getDriftMargin(), l.period.Load()
 	isValid := current != nil && current.checkDeadline()
 	if previous := l.lateness.Load(); previous.isLate || (current != nil && !isValid) {
 		// This precedes the next period, whose readers must not take a late session for a timely one.
-		l.lateness.Store(previous.createNext(clock.Now(), time.Duration(deadline), l.ttl))
+		l.lateness.Store(previous.createNext(clock.Now(), deadline, l.ttl))
 		defer close(previous.replaced)
 	}
 	if isValid {
-		current.deadline.Store(deadline)
+		current.setDeadline(deadline)
 		return
 	}
 	next := &validityPeriod{superseded: make(chan struct{})}
 	next.ctx, next.cancel = context.WithCancelCause(l.grantsCtx)
-	next.deadline.Store(deadline)
+	next.setDeadline(deadline)
 	l.period.Store(next)
 	if current != nil {
 		close(current.superseded)
@@ -113,9 +119,11 @@ func (l *lease) isLate() bool {
 
 // end ends the session locally, and stops its renewals. It takes no lock of the client.
 func (l *lease) end(reason string) {
-	l.period.Load().checkDeadline()
+	period := l.period.Load()
+	period.checkDeadline()
 	l.cancelGrants(SessionEnded)
 	l.cancel(l.createEndedError(reason))
+	period.releases.scheduleStart(period, 0)
 }
 
 // endAfterFailure is end for a failed request, after which the cluster may keep the grants until the session expires.

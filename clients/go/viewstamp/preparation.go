@@ -39,12 +39,16 @@ type preparation struct {
 }
 
 func (m *ShardMembership) startPreparation(shard int, id int64) *preparation {
-	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard)
+	sequence, predecessors := m.lease.client.callbackOrder.addSequence(m, shard, nil)
 	p := &preparation{membership: m, shard: shard, id: id, sequence: sequence, startTime: time.Now(), returned: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancelCause(m.activeCtx)
 	context.AfterFunc(p.ctx, p.finish)
 	startCtx, cancelStart := context.WithCancel(p.ctx)
 	p.cancelStart = cancelStart
+	// The worker has the state of a shard that it serves, and the set ends that grant only after this result.
+	if slices.ContainsFunc(predecessors, (*callbackSequence).hasValidGrant) {
+		p.reportResult(true)
+	}
 	go p.prepareShard(startCtx, predecessors)
 	return p
 }
@@ -75,10 +79,15 @@ func (p *preparation) prepareShard(startCtx context.Context, predecessors []*cal
 	if err != nil {
 		m.lease.client.logger.Warn("viewstamp: the preparation of a shard has failed", "shard_set", m.shardSet, "shard", p.shard, "error", err)
 	}
-	if now := time.Now(); err == nil {
+	p.reportResult(err == nil)
+}
+
+func (p *preparation) reportResult(isPrepared bool) {
+	m := p.membership
+	if now := time.Now(); isPrepared {
 		m.lastPreparedTime.Store(&now)
 	}
-	m.reporter.addResult(m, &wire.ReportPreparationsRequest_Result{Shard: uint32(p.shard), Id: p.id, Failed: err != nil})
+	m.reporter.addResult(m, &wire.ReportPreparationsRequest_Result{Shard: uint32(p.shard), Id: p.id, Failed: !isPrepared})
 }
 
 // waitForScheduler slows the starts of preparations with the square of the scheduler's delay. Hundreds of them that
