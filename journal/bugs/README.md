@@ -82,6 +82,13 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Clients
 
+- [With serial callbacks, the release after a loss waited for another shard's callback](serial-loss-waits-for-callback.md)
+- [The shards behind a hung serial callback were unserved](hung-serial-callback-unserves-shards.md)
+- [Go's `OnReleased` waited for every goroutine that computed](go-release-waits-for-scheduler.md)
+- [Blocking Python releases waited for the callbacks that already computed](python-release-waits-for-interpreter-lock.md)
+- [A Go, Python or Node session closed only at its leave timeout if the worker had joined again](rejoin-delays-close.md)
+- [Python and Node grants waited for preparations that had not started](grant-waits-for-unstarted-preparation.md)
+- [An exception of a signal handler could end the asyncio client's timer or one of its tasks](python-signal-ends-client-task.md)
 - [After a suspension, Go and Node could handle an acknowledgement twice](duplicate-acknowledgement-after-suspension.md)
 - [Stalls of an event loop far below half of the TTL cost all grants](event-loop-stalls-cost-grants.md)
 - [The Go, Python and Node clients starved their own renewals](native-clients-starve-renewals.md)

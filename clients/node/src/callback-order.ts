@@ -1,3 +1,4 @@
+import type { Leadership } from "./leadership.js";
 import type { ShardMembership } from "./membership.js";
 import { Latch } from "./waiting.js";
 
@@ -5,6 +6,8 @@ import { Latch } from "./waiting.js";
 export interface CallbackSequence {
   readonly key: string;
   readonly membership: ShardMembership;
+  /** Undefined for a preparation. */
+  readonly ownership: Leadership | undefined;
   /** Set when the callbacks have finished, or have been skipped. */
   readonly finished: Latch;
 }
@@ -14,9 +17,13 @@ export class CallbackOrder {
   readonly #unfinished = new Map<string, CallbackSequence[]>();
 
   /** Returns a new sequence, and the unfinished ones that it must wait for. */
-  addSequence(membership: ShardMembership, shard: number): [CallbackSequence, CallbackSequence[]] {
+  addSequence(
+    membership: ShardMembership,
+    shard: number,
+    ownership?: Leadership,
+  ): [CallbackSequence, CallbackSequence[]] {
     const key = `${membership.lease.channel.router.namespace} ${membership.shardSet}/${shard}`;
-    const sequence = { key, membership, finished: new Latch() };
+    const sequence = { key, membership, ownership, finished: new Latch() };
     const others = this.#unfinished.get(key) ?? [];
     this.#unfinished.set(key, [...others, sequence]);
     const predecessors = others.filter(

@@ -15,6 +15,7 @@ export class Preparation {
   readonly #ended = new Latch();
   readonly #startTime = getTime();
   #start: Latch | undefined;
+  #isStarted = false;
   #isAcquired = false;
 
   constructor(membership: ShardMembership, shard: number, id: bigint) {
@@ -37,6 +38,11 @@ export class Preparation {
     return Math.max(0, Math.max(this.#startTime, lastPreparedTime) + settings.preparationTimeoutMs - getTime());
   }
 
+  /** Ends a preparation that still waits for its turn. */
+  endUnlessStarted(): void {
+    if (!this.#isStarted) this.end();
+  }
+
   /** Only the first call has an effect. */
   end({ isAcquired } = { isAcquired: false }): void {
     if (this.hasEnded()) return;
@@ -48,16 +54,18 @@ export class Preparation {
 
   async #run(predecessors: CallbackSequence[]): Promise<void> {
     const membership = this.#membership;
+    // The worker has the state of a shard that it serves, and the set ends that grant only after this result.
+    if (predecessors.some(({ ownership }) => ownership?.isLeader())) this.#reportResult(false);
     for (const { finished } of predecessors) await waitForPromise(finished.wait(), Infinity, this.#controller.signal);
     if (!this.hasEnded()) {
       this.#start = membership.lease.client.scheduler.requestStart("preparation");
       await this.#start.wait();
     }
-    const isStarted = !this.hasEnded();
-    if (isStarted) await this.#prepareShard();
+    this.#isStarted = !this.hasEnded();
+    if (this.#isStarted) await this.#prepareShard();
     this.returned.set();
     await this.#ended.wait();
-    if (isStarted && !this.#isAcquired) {
+    if (this.#isStarted && !this.#isAcquired) {
       await membership.lease.client.scheduler.requestStart("acquisition").wait();
       await membership.runCallback(`onDiscard of shard ${this.#shard}`, () =>
         membership.listener.onDiscard?.(this.#shard),
@@ -75,6 +83,11 @@ export class Preparation {
       failed = true;
       if (!this.hasEnded()) membership.logFailure(`onPrepare of shard ${this.#shard}`, error);
     }
+    this.#reportResult(failed);
+  }
+
+  #reportResult(failed: boolean): void {
+    const membership = this.#membership;
     if (this.hasEnded()) return;
     if (!failed) membership.lastPreparedTime = getTime();
     membership.reporter.addResult({ shard: this.#shard, id: this.id, failed });

@@ -28,7 +28,11 @@ export class ShardHolder {
     this.shard = shard;
     this.preparation = preparation;
     this.ownership = new Leadership(membership.lease, election, token, () => this.#startRelease());
-    const [sequence, predecessors] = membership.lease.client.callbackOrder.addSequence(membership, shard);
+    const [sequence, predecessors] = membership.lease.client.callbackOrder.addSequence(
+      membership,
+      shard,
+      this.ownership,
+    );
     // The callbacks start after the membership has recorded this holder.
     queueMicrotask(() => void this.#run(sequence, predecessors));
   }
@@ -64,6 +68,7 @@ export class ShardHolder {
 
   async #acquireShard(predecessors: CallbackSequence[]): Promise<void> {
     const { preparation, ownership } = this;
+    preparation?.endUnlessStarted();
     // A grant can precede the end of onPrepare, whose state onAcquired then gets.
     if (preparation)
       await this.#waitForCallback(preparation.returned, "preparationTimeoutMs", preparation.getRemainingMs());

@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { connect, FencedError, InvalidArgumentError, UnavailableError } from "viewstamp";
+import { Latch } from "../dist/waiting.js";
 import { createName, openNamespace, waitUntil, withCluster } from "./support.mjs";
 
 test("a worker rejoins after the end of its session, and hands over at its signal", withCluster, async (context) => {
@@ -50,4 +51,27 @@ test("a worker ends at a bad argument, and at a failure of its first join", asyn
   const namespace = client.getNamespace("default");
   await assert.rejects(namespace.runWorker("s", 1, "a", {}), InvalidArgumentError);
   await assert.rejects(namespace.runWorker("s", 1, "a", { async serve() {} }), UnavailableError);
+});
+
+test("a grant skips a preparation that waits for its start", withCluster, async (context) => {
+  const shardSet = createName();
+  const join = (session, name, listener, options) => session.joinShardSet(shardSet, 1, name, listener, options);
+  const owner = await join(await openNamespace(context).openSession(60_000), "a", {}, { leaveTimeoutMs: 600_000 });
+  await waitUntil(() => owner.isOwner(0));
+  const session = await openNamespace(context).openSession(60_000);
+  const { scheduler } = session.lease.client;
+  const requestStart = scheduler.requestStart.bind(scheduler);
+  const starts = context.mock.method(scheduler, "requestStart", (kind) =>
+    kind === "preparation" ? new Latch() : requestStart(kind),
+  );
+  const events = [];
+  const listener = { onPrepare: () => events.push("prepare"), onAcquired: () => events.push("acquired") };
+  await join(session, "b", listener, { preparationTimeoutMs: 600_000, leaveTimeoutMs: 0 });
+  const left = owner.leave();
+  await waitUntil(() => starts.mock.callCount() > 0);
+
+  await Promise.all([owner.leave({ failed: true }), left]);
+
+  await waitUntil(() => events.length > 0);
+  assert.deepEqual(events, ["acquired"]);
 });

@@ -11,6 +11,7 @@ from support import TIMEOUT_SECONDS, RecordingListener, wait_until, wait_until_a
 import viewstamp
 from viewstamp import _proto as proto
 from viewstamp import aio
+from viewstamp.blocking import _callbacks
 
 
 class PreparingListener(RecordingListener):
@@ -215,3 +216,24 @@ def test_blocking_client_refuses_a_coroutine_as_on_prepare(namespace, name):
 def test_invalid_option_is_named(option, value):
     with pytest.raises(viewstamp.InvalidArgumentError, match=f"{option}={value}"):
         viewstamp.ShardOptions(**{option: value})
+
+
+def test_grant_skips_a_preparation_that_waits_for_a_thread(
+    start_workers, client, name, monkeypatch
+):
+    monkeypatch.setattr(_callbacks, "_MAX_PRIORITY_WAIT_SECONDS", TIMEOUT_SECONDS)
+    owner, successor = start_workers(leave_timeout=0)
+    starts_allowed = client._runner.executor._callbacks_allowed
+    membership = successor.membership._delegate
+    starts_allowed.clear()
+    owner.session._runner.run(lambda: configure_standby(owner.session._delegate, name))
+    wait_until(lambda: membership._preparations._preparations)
+    preparation = membership._preparations._preparations[0]
+
+    owner.membership.leave()
+    wait_until(lambda: membership._holders)
+    client._runner.run(lambda: asyncio.sleep(0))
+    assert preparation._is_ended
+    starts_allowed.set()
+
+    successor.expect_events("acquired")

@@ -1,6 +1,7 @@
 """No cancellation, failure, other callback or thread limit delays or skips a release."""
 
 import asyncio
+import sys
 import threading
 import time
 
@@ -12,6 +13,7 @@ from viewstamp import LossReason
 from viewstamp._core import clock
 from viewstamp.aio._executor import LoopExecutor
 from viewstamp.blocking import _callbacks
+from viewstamp.blocking._switch_interval import SwitchInterval
 
 EXITING_PROGRAM = """
 import asyncio, sys, viewstamp
@@ -274,3 +276,78 @@ def test_blocking_on_lost_refuses_a_coroutine_and_runs_after_the_close(client, n
     client.close()
     leadership.on_lost(reasons.append)
     wait_until(lambda: reasons == [LossReason.RESIGNED])
+
+
+def test_near_deadline_gives_the_interpreter_lock_to_the_releases(client, name, monkeypatch):
+    monkeypatch.setattr(_callbacks, "_PRIORITY_SECONDS", TIMEOUT_SECONDS)
+    session, original_interval = (
+        client.get_namespace("default").open_session(60),
+        sys.getswitchinterval(),
+    )
+    lease, executor = session._delegate._lease, client._runner.executor
+
+    def approach_deadline():
+        lease._renewer.start_renewal = lambda *_: None
+        lease._extend_deadline = lambda _: None
+        lease.deadline = clock.get_time() + 2.9
+        lease._timer.cancel()
+        lease._run_timer()
+
+    client._runner.call(approach_deadline)
+    assert not executor._callbacks_allowed.is_set()
+    assert sys.getswitchinterval() < original_interval / 10
+
+    client.close()
+    wait_until(lambda: sys.getswitchinterval() == original_interval)
+
+
+def test_switch_interval_of_the_application_is_kept():
+    original_interval, interval = sys.getswitchinterval(), SwitchInterval()
+    try:
+        interval.shorten("a")
+        interval.shorten("b")
+        interval.restore("a")
+        assert sys.getswitchinterval() < original_interval
+        sys.setswitchinterval(0.5)
+        interval.restore("b")
+        assert sys.getswitchinterval() == 0.5
+    finally:
+        sys.setswitchinterval(original_interval)
+
+
+def test_exception_inside_the_deadline_timer_skips_no_release(run_test, name, monkeypatch):
+    async def test(namespace):
+        session, listener = await namespace.open_session(60), RecordingListener()
+        await session.join_shard_set(name, 1, "w", listener)
+        await wait_until_async(lambda: listener.events)
+        lease, errors = session._lease, [RuntimeError("raised by a signal handler")]
+        schedule_timer = lease._schedule_timer
+
+        def raise_once(now):
+            if errors:
+                raise errors.pop()
+            schedule_timer(now)
+
+        monkeypatch.setattr(lease, "_schedule_timer", raise_once)
+        await wait_until_async(lambda: not errors)
+        get_time = clock.get_time
+        monkeypatch.setattr(clock, "get_time", lambda: get_time() + 60)
+        await wait_until_async(lambda: len(listener.events) > 1)
+        assert listener.events[1] == (0, "deadline_passed")
+
+    run_test(test)
+
+
+def test_exception_inside_a_task_of_the_client_ends_its_session(run_test, name):
+    async def raise_error():
+        raise RuntimeError("raised by a signal handler")
+
+    async def test(namespace):
+        session, listener = await namespace.open_session(60), RecordingListener()
+        await session.join_shard_set(name, 1, "w", listener)
+        await wait_until_async(lambda: listener.events)
+        session._lease.start_task(raise_error())
+        await wait_until_async(lambda: len(listener.events) > 1)
+        assert listener.events[1] == (0, "session_ended")
+
+    run_test(test)

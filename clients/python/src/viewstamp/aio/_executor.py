@@ -31,6 +31,9 @@ class CallbackExecutor(Protocol):
     def expedite_releases(self) -> None:
         """Stops throttling the present releases, because their shards can have other owners."""
 
+    def prepare_for_loss(self) -> None:
+        """Reports that a deadline is near. The call is repeated while that lasts."""
+
 
 class LoopExecutor:
     """Starts callbacks for one time slice per iteration of the event loop.
@@ -71,6 +74,9 @@ class LoopExecutor:
     def expedite_releases(self) -> None:
         self._is_expedited = True
         self._pause_callbacks()
+
+    def prepare_for_loss(self) -> None:
+        """No callback is running when a timer of the event loop does."""
 
     def _enter_slice(self) -> bool:
         return self._get_slice_seconds() < _TIME_SLICE_SECONDS

@@ -56,7 +56,7 @@ class ShardHolder:
         # None until the application reports one.
         self.load: float | None = None
         # Done when both callbacks have returned, or have been skipped.
-        self.finished, predecessors = registry.add_sequence(lease, worker, shard)
+        self.finished, predecessors = registry.add_sequence(lease, worker, shard, ownership)
         self._lease = lease
         self._executor = registry.executor
         self._preparation_deadline = preparation_deadline
@@ -113,6 +113,7 @@ class ShardHolder:
     ) -> None:
         options = self.worker.options
         if preparation is not None:
+            preparation.end_unless_started()
             # A grant can precede the end of `on_prepare`, whose state `on_acquired` then gets.
             predecessors = [future for future in predecessors if future is not preparation.finished]
             remaining_seconds = max(0, self._preparation_deadline - clock.get_time())

@@ -24,6 +24,7 @@ from viewstamp.errors import (
     OutcomeUnknownError,
     SessionEndedError,
     UnavailableError,
+    ViewstampError,
 )
 from viewstamp.grants import LossReason
 
@@ -34,6 +35,10 @@ DRIFT_MARGIN_FRACTION = 0.1
 
 # The event loop's timers do not count a suspension of the host, so no sleep is longer than this.
 MAX_SLEEP_SECONDS = 0.25
+
+# A deadline is near within this part of the TTL, up to the limit. Timely renewals keep it further.
+_NEAR_DEADLINE_FRACTION = 1 / 3
+_MAX_NEAR_DEADLINE_SECONDS = 3
 
 # Between the renewals of a session whose shard loads do not fit into one.
 _LOAD_REPORT_DELAY_SECONDS = 0.1
@@ -82,6 +87,8 @@ class Lease:
         self.stall_seconds = self.ttl / 6
         # Called at the end of a stall.
         self.stall_listener: Callable[[], None] | None = None
+        # Called at each run of the timer while the deadline is near.
+        self.near_deadline_listener: Callable[[], None] | None = None
         self._deadline_lock = threading.Lock()
         self._end_message = "it was closed"
         # Set if the session has ended locally while the cluster may still have it.
@@ -122,8 +129,16 @@ class Lease:
         """Keeps a reference to the task, which the event loop does not."""
         task = InternalTask(coroutine)
         self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(self._on_task_done)
         return task
+
+    def _on_task_done(self, task: asyncio.Task[Any]) -> None:
+        """A signal handler can raise inside any task, whose shard nothing would then release."""
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if error is not None and not isinstance(error, ViewstampError):
+            logger.error("a task of the client has failed", exc_info=error)
+            self.end_after_failure(f"a task of the client has raised {error!r}", error)
 
     async def run_callback(self, name: str, execution: Awaitable[None]) -> bool:
         """Returns False if the shard callback fails. It must be the last wait of its task."""
@@ -221,6 +236,8 @@ class Lease:
 
     def _run_timer(self) -> None:
         """A task would need another iteration of the event loop, which can take seconds."""
+        # The next run must not depend on the end of this one, in which a signal handler can raise.
+        self._timer = asyncio.get_running_loop().call_later(MAX_SLEEP_SECONDS, self._run_timer)
         if self.channel.pool.is_closed or self.channel.pool.is_inherited():
             error = UnavailableError("the client is closed, or belongs to another process")
             self.end_after_failure(str(error), error)
@@ -235,8 +252,11 @@ class Lease:
         if now >= min(self._due_time, self._load_report_time):
             self._renew_session(now)
         self._schedule_timer(now)
+        near_seconds = min(self.ttl * _NEAR_DEADLINE_FRACTION, _MAX_NEAR_DEADLINE_SECONDS)
         if self.deadline <= now:
             self._report_loss(LossReason.DEADLINE_PASSED)
+        elif self.deadline - now < near_seconds and self.near_deadline_listener is not None:
+            self.near_deadline_listener()
 
     def _schedule_timer(self, now: float) -> None:
         sleep_seconds = min(MAX_SLEEP_SECONDS, self.stall_seconds / 2)

@@ -38,6 +38,10 @@ class Preparation:
         self._shard = shard
         self._is_started = False
         self._is_ended = False
+        # The worker has the state of a shard that it serves, and the set ends that grant only
+        # after this result.
+        if registry.has_valid_grant(lease, worker, shard):
+            report_result(_Result(shard=shard, id=preparation_id))
         self._task = lease.start_task(self._prepare_shard(predecessors, report_result))
 
     def end(self, *, is_acquired: bool = False) -> None:
@@ -45,6 +49,10 @@ class Preparation:
         if not self._is_ended:
             self._is_ended = True
             self._lease.start_task(self._finish_callbacks(is_acquired))
+
+    def end_unless_started(self) -> None:
+        if not self._is_started:
+            self.end()
 
     async def _prepare_shard(
         self, predecessors: list[asyncio.Future[None]], report_result: Callable[[_Result], None]

@@ -7,6 +7,7 @@ from viewstamp.aio._executor import CallbackExecutor, LoopExecutor
 from viewstamp.aio._lease import Lease
 from viewstamp.aio._process import ProcessRecord
 from viewstamp.aio._stall_guard import StallGuard
+from viewstamp.aio.leadership import Leadership
 from viewstamp.shards import ShardListener, ShardOptions
 
 # A namespace, a shard set and a shard.
@@ -27,6 +28,13 @@ class Worker:
         return self.listener is other.listener or self.name == other.name
 
 
+@dataclass(frozen=True)
+class _Sequence:
+    worker: Worker
+    # None for a preparation.
+    ownership: Leadership | None
+
+
 class ShardRegistry:
     """The state that the memberships of all sessions of one client share."""
 
@@ -38,10 +46,10 @@ class ShardRegistry:
         self.is_client_closing = False
         # By instance id.
         self.processes: dict[str, ProcessRecord] = {}
-        self._unfinished_sequences: dict[_ShardKey, dict[asyncio.Future[None], Worker]] = {}
+        self._unfinished_sequences: dict[_ShardKey, dict[asyncio.Future[None], _Sequence]] = {}
 
     def add_sequence(
-        self, lease: Lease, worker: Worker, shard: int
+        self, lease: Lease, worker: Worker, shard: int, ownership: Leadership | None = None
     ) -> tuple[asyncio.Future[None], list[asyncio.Future[None]]]:
         """Registers the callbacks of one grant or one preparation.
 
@@ -49,11 +57,21 @@ class ShardRegistry:
         """
         key = (lease.channel.namespace, worker.shard_set, shard)
         sequences = self._unfinished_sequences.setdefault(key, {})
-        predecessors = [future for future, other in sequences.items() if worker.shares_state(other)]
+        predecessors = [
+            future for future, other in sequences.items() if worker.shares_state(other.worker)
+        ]
         finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        sequences[finished] = worker
+        sequences[finished] = _Sequence(worker, ownership)
         finished.add_done_callback(lambda _: self._remove_sequence(key, finished))
         return finished, predecessors
+
+    def has_valid_grant(self, lease: Lease, worker: Worker, shard: int) -> bool:
+        """Returns True if `worker` serves `shard` through any session of the client."""
+        key = (lease.channel.namespace, worker.shard_set, shard)
+        return any(
+            worker.shares_state(other.worker) and other.ownership and other.ownership.is_leader()
+            for other in self._unfinished_sequences.get(key, {}).values()
+        )
 
     def _remove_sequence(self, key: _ShardKey, finished: asyncio.Future[None]) -> None:
         del self._unfinished_sequences[key][finished]

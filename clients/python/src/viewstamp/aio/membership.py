@@ -394,6 +394,8 @@ class ShardMembership:
     def _on_ownership_lost(self, holder: ShardHolder, reason: LossReason) -> None:
         del self._holders[holder.shard]
         if not self._lost_holders:
+            if not reason.is_handoff():
+                self._registry.executor.expedite_releases()
             self._add_stop_task(self._lease.start_task(self._start_releases()))
         self._lost_holders.append((holder, reason))
         self._check_grants_ended()

@@ -174,6 +174,7 @@ class Namespace:
         call = self._start_call(request)
         info = (await call.future).write.session
         lease = Lease(self._channel, call.group_id, info, first_send_time)
+        lease.near_deadline_listener = self._registry.executor.prepare_for_loss
         if self._registry.stall_guard is not None:
             self._registry.stall_guard.add_lease(lease)
         if self._registrar is not None:

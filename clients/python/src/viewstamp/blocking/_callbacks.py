@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from viewstamp._core.nodes import logger
 from viewstamp.aio._executor import Callback
+from viewstamp.blocking._switch_interval import switch_interval
 
 _CHECK_INTERVAL_SECONDS = 0.01
 _MAX_NEW_THREADS_PER_CHECK = 16
@@ -17,20 +18,32 @@ _IDLE_TIMEOUT_SECONDS = 10
 # Exceeds the iterations of the event loop from a loss to the queueing of its releases.
 _MIN_EXPEDITED_CHECK_COUNT = 12
 
-# At the thread limit, a blocked release can keep the others queued indefinitely.
-_MAX_PRIORITY_WAIT_SECONDS = 1
+# Exceeds the time for which a deadline is near. At the thread limit, a blocked release can keep
+# the others queued indefinitely.
+_MAX_PRIORITY_WAIT_SECONDS = 4
+
+# Exceeds the time between two calls of `prepare_for_loss` for one session.
+_PRIORITY_SECONDS = 0.3
 
 # The delay of a timer on an event loop that does not wait for the interpreter lock.
 _NORMAL_DELAY_SECONDS = 0.002
 
 
 class ThreadExecutor:
-    """Has separate threads for the releases, and for the calls of `serve`."""
+    """Has separate threads for the releases, and for the calls of `serve`.
+
+    Each step of a renewal or a release waits for every thread that computes. So from shortly before
+    a deadline until the releases have started, no other callback starts, and the running ones have
+    shorter time slices.
+    """
 
     def __init__(self) -> None:
+        self._callbacks_allowed = threading.Event()
+        self._callbacks_allowed.set()
         self.releases = CallbackPool()
-        self.callbacks = CallbackPool(priority_pool=self.releases)
+        self.callbacks = CallbackPool(self._callbacks_allowed)
         self._serves: CallbackPool | None = None
+        self._priority_timer: asyncio.TimerHandle | None = None
 
     async def execute_callback(self, callback: Callback) -> None:
         await self.callbacks.execute_callback(callback)
@@ -45,9 +58,29 @@ class ThreadExecutor:
         await self.releases.execute_callback(callback)
 
     def expedite_releases(self) -> None:
+        self.prepare_for_loss()
         self.releases.expedite_growth()
 
+    def prepare_for_loss(self) -> None:
+        if self._priority_timer is not None:
+            self._priority_timer.cancel()
+        self._callbacks_allowed.clear()
+        switch_interval.shorten(self)
+        loop = asyncio.get_running_loop()
+        self._priority_timer = loop.call_later(_PRIORITY_SECONDS, self._end_priority)
+
+    def _end_priority(self) -> None:
+        if self.releases.is_expedited():
+            self.prepare_for_loss()
+        else:
+            self._allow_callbacks()
+
+    def _allow_callbacks(self) -> None:
+        switch_interval.restore(self)
+        self._callbacks_allowed.set()
+
     def close(self) -> None:
+        self._allow_callbacks()
         self.callbacks.close()
         self.releases.close()
         if self._serves is not None:
@@ -62,12 +95,11 @@ class CallbackPool:
 
     One thread lasts until `close`, because a process at its thread limit or its exit starts none.
 
-    While `priority_pool` is expedited, this pool leaves the interpreter lock to it: it adds no
-    threads, and delays the start of its callbacks.
+    While `starts_allowed` is clear, it adds no threads, and delays the start of its callbacks.
     """
 
-    def __init__(self, priority_pool: "CallbackPool | None" = None) -> None:
-        self._priority_pool = priority_pool
+    def __init__(self, starts_allowed: threading.Event | None = None) -> None:
+        self._starts_allowed = starts_allowed
         # None ends a thread.
         self._queue: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._threads: set[threading.Thread] = set()
@@ -75,9 +107,7 @@ class CallbackPool:
         self._delay_seconds = 0.0
         # The fraction of a thread that earlier checks have allowed.
         self._thread_credit = 0.0
-        # Clear while the pool is expedited.
-        self._throttled = threading.Event()
-        self._throttled.set()
+        self._is_expedited = False
         self._remaining_check_count = 0
         self._has_start_failed = False
         self._timer: asyncio.TimerHandle | None = None
@@ -117,9 +147,12 @@ class CallbackPool:
 
     def expedite_growth(self) -> None:
         """Ignores the delay of the event loop until no callback waits."""
-        self._throttled.clear()
+        self._is_expedited = True
         self._remaining_check_count = _MIN_EXPEDITED_CHECK_COUNT
         self._schedule_check()
+
+    def is_expedited(self) -> bool:
+        return self._is_expedited
 
     def close(self) -> None:
         """Ends the threads after the queued callbacks."""
@@ -138,8 +171,8 @@ class CallbackPool:
         self._delay_seconds = (self._delay_seconds + delay_seconds) / 2
         if queued_count := self._queue.qsize():
             slowdown = max(1, self._delay_seconds / _NORMAL_DELAY_SECONDS) ** 2
-            credit = _MAX_NEW_THREADS_PER_CHECK / (slowdown if self._throttled.is_set() else 1)
-            if self._priority_pool is not None and not self._priority_pool._throttled.is_set():
+            credit = _MAX_NEW_THREADS_PER_CHECK / (1 if self._is_expedited else slowdown)
+            if self._starts_allowed is not None and not self._starts_allowed.is_set():
                 credit = 0
             allowed_count, self._thread_credit = divmod(self._thread_credit + credit, 1)
             self._add_threads(min(queued_count, int(allowed_count), len(self._threads)))
@@ -148,7 +181,7 @@ class CallbackPool:
             self._remaining_check_count -= 1
             self._schedule_check()
         else:
-            self._throttled.set()
+            self._is_expedited = False
 
     def _add_threads(self, count: int) -> None:
         """After a failure, the existing threads take the callbacks, and the next check retries."""
@@ -171,8 +204,8 @@ class CallbackPool:
     def _run_thread(self, idle_timeout: float | None) -> None:
         try:
             while (callback := self._queue.get(timeout=idle_timeout)) is not None:
-                if self._priority_pool is not None:
-                    self._priority_pool._throttled.wait(_MAX_PRIORITY_WAIT_SECONDS)
+                if self._starts_allowed is not None:
+                    self._starts_allowed.wait(_MAX_PRIORITY_WAIT_SECONDS)
                 callback()
                 # An idle thread must not retain the callback's shard.
                 del callback

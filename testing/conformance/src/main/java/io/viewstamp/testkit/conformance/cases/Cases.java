@@ -60,6 +60,7 @@ public final class Cases {
             new Case("shard-preparation", PreparationCases::checkPreparation),
             new Case("shard-standbys", PreparationCases::checkStandbys),
             new Case("shard-leave-timeout", PreparationCases::checkLeaveTimeout),
+            new Case("shard-rejoin", PreparationCases::checkRejoin),
             new Case("shard-hung-preparation", PreparationCases::checkHungPreparation),
             new Case("shard-lifecycle", LifecycleCase::checkSequences),
             new Case("node-faults", NodeFaultCase::checkNodeFaults, true));

@@ -123,6 +123,38 @@ final class PreparationCases {
         hung.awaitShardCount(ALL_SHARDS);
     }
 
+    /** No timeout elapses within the case, so only the reports of the new session can end the close of the old one. */
+    static void checkRejoin(CaseContext context) {
+        RecordingClient client = context.connect();
+        Invocation session = client.openSession();
+        RemoteWorker closing = new RemoteWorker(
+                client,
+                session,
+                event -> event.path("type").asText().equals("released"),
+                "prepare",
+                true,
+                "leave_timeout_ms",
+                600_000);
+        closing.awaitShardCount(ALL_SHARDS);
+        RemoteWorker next = join(client, _ -> false, "preparation_timeout_ms", 600_000);
+        Invocation close = session.send("close");
+
+        List<JsonNode> releases = awaitEvents(closing, "released", 1);
+        JsonNode shard = releases.getFirst().path("shard");
+        next.sampleOwnedShards();
+        checkTrue(
+                next.getHandle().listEvents("prepare").stream()
+                        .noneMatch(event -> event.path("shard").equals(shard)),
+                "the new session prepares shard=" + shard + " during its release");
+        closing.holdCallbacks(_ -> false);
+        waitUntil("the close of the old session", () -> {
+            closing.finishHeldCallbacks();
+            return close.isDone();
+        });
+        close.awaitResult();
+        next.awaitShardCount(ALL_SHARDS);
+    }
+
     /** The owner leaves half-way through the preparation timeout, so its shards are granted to a worker that still prepares. */
     static void checkHungPreparation(CaseContext context) {
         RemoteWorker owner = join(context.connect(), _ -> false, "leave_timeout_ms", 1);
