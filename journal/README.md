@@ -197,6 +197,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Benchmarks of shard ownership and of a fleet](decisions/ownership-benchmark.md)
 - [Runs of random-faults](decisions/random-faults.md)
 - [Frozen data of every release](decisions/release-fixtures.md)
+- [Finding the tests that fail now and then](decisions/repeated-test-runs.md)
 - [Fault scenarios on real processes](decisions/scenarios.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Packages and command handlers of the state machine](decisions/state-machine-packages.md)

@@ -367,6 +367,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Memory, disks and overload
 
+- [A failover waited for the backlog of a whole load](backups-execute-late.md)
+- [A restarted node's pause of handshakes expired all live sessions](handshake-pause-expires-sessions.md)
 - [A few clients on slow links paused all optional moves](slow-clients-pause-moves.md)
 - [A few clients on slow links postponed every expiry](slow-clients-postpone-expiry.md)
 - [A full collection on a saturated node moved all its primaries](collection-deposes-saturated-node.md)
@@ -503,6 +505,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A test of the etcd API's budgets measured speed](budget-test-measures-speed.md)
 - [A test of a hung callback failed about once in ten runs](close-test-stops-in-retry-delay.md)
 - [A test of locks behind a read rate measured speed](lock-rate-test-measures-speed.md)
+- [A test of blocking callbacks failed in about one run of six](unanswered-grant-stream-in-test.md)
 - [`DevTest` used an unreserved port](dev-test-uses-unreserved-port.md)
 - [The JUnit extension failed a test that ended interrupted](junit-fails-interrupted-test.md)
 - [Netty reported a leaked buffer during the tests](leaked-buffers-in-tests.md)

@@ -24,6 +24,9 @@ final class ClientHandshakePause {
 
     static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** An extension ends after this many polls without a recovery, if any replica has recovered: it may have clients. */
+    static final int MAX_STALLED_POLL_COUNT = 30;
+
     /** A few replicas that fetch a checkpoint or lack a member must not delay the clients of all others. */
     private static final double MAX_RECOVERING_FRACTION = 0.1;
 
@@ -41,6 +44,9 @@ final class ClientHandshakePause {
     private final Scheduler scheduler;
     private final StatusCollector collector;
     private boolean isActive;
+    private boolean isExtended;
+    private long recoveredCount;
+    private int stalledPollCount;
 
     ClientHandshakePause(
             Consumer<Boolean> pauseSetter,
@@ -64,6 +70,7 @@ final class ClientHandshakePause {
 
     private void onTimeout() {
         if (isLimitReached.getAsBoolean()) {
+            isExtended = true;
             scheduler.schedule(MAX_EXTENSION_NANOS, this::resumeHandshakes);
         } else {
             resumeHandshakes();
@@ -71,7 +78,10 @@ final class ClientHandshakePause {
     }
 
     private void checkStatuses(List<ReplicaStatus> statuses) {
-        if (isActive && isRecovering(statuses)) {
+        long previousCount = recoveredCount;
+        recoveredCount = Math.max(previousCount, statuses.size() - countRecovering(statuses));
+        stalledPollCount = recoveredCount > 0 && recoveredCount == previousCount ? stalledPollCount + 1 : 0;
+        if (isActive && isRecovering(statuses) && !(isExtended && stalledPollCount >= MAX_STALLED_POLL_COUNT)) {
             scheduler.schedule(POLL_INTERVAL_NANOS, () -> collector.collectStatuses(this::checkStatuses));
         } else {
             resumeHandshakes();
@@ -79,8 +89,11 @@ final class ClientHandshakePause {
     }
 
     private static boolean isRecovering(List<ReplicaStatus> statuses) {
-        return statuses.stream().filter(ReplicaStatus.RECOVERING::equals).count()
-                > MAX_RECOVERING_FRACTION * statuses.size();
+        return countRecovering(statuses) > MAX_RECOVERING_FRACTION * statuses.size();
+    }
+
+    private static long countRecovering(List<ReplicaStatus> statuses) {
+        return statuses.stream().filter(ReplicaStatus.RECOVERING::equals).count();
     }
 
     void resumeHandshakes() {

@@ -2,6 +2,7 @@ package io.viewstamp.server;
 
 import static io.viewstamp.server.ClientHandshakePause.MAX_DURATION_NANOS;
 import static io.viewstamp.server.ClientHandshakePause.MAX_EXTENSION_NANOS;
+import static io.viewstamp.server.ClientHandshakePause.MAX_STALLED_POLL_COUNT;
 import static io.viewstamp.server.ClientHandshakePause.POLL_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +66,26 @@ class ClientHandshakePauseTest {
         recoveringCount = 0;
         timersByDelay.remove(POLL_INTERVAL_NANOS).run();
         assertThat(pauseChanges).containsExactly(true, false);
+    }
+
+    @Test
+    void extensionWaitsForTheFirstRecoveryAndEndsWhenNoneFollows() {
+        pause.startIfRecovering(listStatuses());
+        isLimitReached = true;
+        timersByDelay.remove(MAX_DURATION_NANOS).run();
+        runPolls(2 * MAX_STALLED_POLL_COUNT);
+        recoveringCount--;
+        runPolls(MAX_STALLED_POLL_COUNT);
+        assertThat(pauseChanges).containsExactly(true);
+
+        runPolls(1);
+        assertThat(pauseChanges).containsExactly(true, false);
+    }
+
+    private void runPolls(int pollCount) {
+        for (int index = 0; index < pollCount; index++) {
+            timersByDelay.remove(POLL_INTERVAL_NANOS).run();
+        }
     }
 
     @Test

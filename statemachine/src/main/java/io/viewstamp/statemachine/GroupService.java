@@ -60,6 +60,12 @@ public interface GroupService {
     /** Returns true while a command that {@link #apply} has received is unfinished. */
     boolean isApplying();
 
+    /** Returns how long ago {@link #apply} received the oldest unfinished command, or 0 if there is none. */
+    long getApplyLagNanos();
+
+    /** On the primary, long writes are refused while a backup reports repeatedly that it lags. */
+    void recordBackupLag(String backup, boolean isLagging);
+
     /** Replaces {@link #apply} while a state is being loaded. Must be repeated until it returns true. */
     boolean applyStep(long opNumber, byte[] command);
 

@@ -202,7 +202,8 @@ final class GroupServiceContext implements ServiceContext {
 
     @Override
     public boolean isRefusingClients() {
-        return context.routes().findSuspension(group.getGroupId()) != null;
+        return context.routes().findSuspension(group.getGroupId()) != null
+                || context.transport().areClientHandshakesPaused();
     }
 
     /** @param hasPrimary the replica is normal, and its primary is reachable */

@@ -70,6 +70,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
     private final RequestForwarder forwarder;
     private final BackupReports reports;
     private final SharedReads sharedReads;
+    private final ApplyLagReporter applyLag;
     private final Consumer<ServingMessage.Builder> peerSender = this::sendToReachablePeers;
     private final Consumer<GroupService> reportSender = this::sendReports;
 
@@ -116,6 +117,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
         this.limit = servingLoop.getRequestLimit().createGroupShare();
         this.forwarder = new RequestForwarder(loop, channel, replica);
         this.reports = new BackupReports(loop::getNanoTime, renewalBacklog);
+        this.applyLag = new ApplyLagReporter(replica, channel);
         this.sharedReads = new SharedReads(replica, servingLoop, channel, this);
     }
 
@@ -212,6 +214,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
                                 message.getListProgress().getHasMore()));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog(message.getHasLoopDelay());
             case ADMITTED_READ_COUNT -> rateLimits.chargePeerReads(message.getAdmittedReadCount());
+            case IS_APPLY_LAGGING -> applyLag.onReport(sender, message.getIsApplyLagging());
             case GET_BACKUP_STATE -> sharedReads.onStateRequested(sender);
             case BACKUP_STATE -> sharedReads.onBackupState(sender, message.getBackupState());
             case RESERVATION_REQUEST, RESERVATION_RESPONSE, UNLOADED_NOTICE, LINK_PROBE, LINK_ROUND, BODY_NOT_SET -> {}
@@ -477,6 +480,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
             refusedWrites.clear();
         }
         tickRateLimits();
+        replica.callLoadedService(applyLag::sendReport);
         if (forwarder.checkTimeout()) {
             replica.probePrimary();
         }
@@ -500,6 +504,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
     public boolean isIdle() {
         return !hasParkedRequests()
                 && rateLimits.isIdle()
+                && applyLag.isIdle()
                 && forwarder.isIdle()
                 && (callers.isEmpty() || reports.isIdle());
     }

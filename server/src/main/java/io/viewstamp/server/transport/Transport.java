@@ -226,7 +226,7 @@ public final class Transport {
         return network.hasTls();
     }
 
-    boolean areClientHandshakesPaused() {
+    public boolean areClientHandshakesPaused() {
         return areClientHandshakesPaused;
     }
 

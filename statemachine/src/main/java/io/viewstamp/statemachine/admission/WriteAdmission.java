@@ -20,6 +20,7 @@ import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.commands.CommandHandler;
 import io.viewstamp.statemachine.commands.CommandHandlers;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.cost.LaggingBackups;
 import io.viewstamp.statemachine.cost.ResultEstimator;
 import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.cost.WriteCost;
@@ -66,6 +67,7 @@ public final class WriteAdmission {
     private final ListThrottle listThrottle;
     private final SurplusClientEvictor surplusEvictor;
     private final WriteBacklog backlog = new WriteBacklog();
+    private final LaggingBackups laggingBackups;
 
     /** What the writes that must be repeated have needed at their execution. */
     private final Map<RequestId, Shortfall> shortfalls = new HashMap<>(0);
@@ -89,10 +91,12 @@ public final class WriteAdmission {
             LogWriter log,
             ServingClock clock,
             HistoryPins pins,
+            LaggingBackups laggingBackups,
             IntSupplier loggedLevel) {
         this.context = context;
         this.state = state;
         this.loggedLevel = loggedLevel;
+        this.laggingBackups = laggingBackups;
         this.allocator = new Allocator(context.getMemoryReserver(), state, log, clock, loggedLevel);
         this.surplusEvictor = new SurplusClientEvictor(state.clients, log);
         this.estimator = new GrowthEstimator(state);
@@ -182,6 +186,10 @@ public final class WriteAdmission {
         admittedCopyBytes = cost.getCopiedBytes() + unappliedLargeCopyBytes;
         admittedRecordCount = cost.getRecordCount();
         WritePriority priority = isExempt ? WritePriority.RELEASE : handler.getPriority(command, estimator);
+        if (!isExempt && !WriteBacklog.isShortWrite(admittedRecordCount)) {
+            // If this write waited, those of all other clients would wait behind it.
+            laggingBackups.checkEmpty(context.getNanoTime());
+        }
         if (!hasCapacity(priority)) {
             if (write.getWaitsOnlyAsRelease()
                     && priority != WritePriority.RELEASE

@@ -13,7 +13,7 @@ public final class WriteBacklog {
     private static final long MAX_SMALL_WRITE_BYTES = 16 * 1024;
     private static final long MAX_RECORD_COUNT = 1 << 20;
 
-    /** A write that processes at most this many records does not wait for {@link #MAX_RECORD_COUNT}. */
+    /** A write that processes at most this many records is exempt from {@link #MAX_RECORD_COUNT} and {@link LaggingBackups}. */
     private static final long MAX_SHORT_WRITE_RECORD_COUNT = 256;
 
     private record UnappliedWrite(long opNumber, long bytes, long copiedBytes, long recordCount) {}
@@ -24,9 +24,13 @@ public final class WriteBacklog {
     private long copiedBytes;
     private long totalRecordCount;
 
+    public static boolean isShortWrite(long recordCount) {
+        return recordCount <= MAX_SHORT_WRITE_RECORD_COUNT;
+    }
+
     public boolean hasCapacity(long bytes, long recordCount) {
         return (bytes <= MAX_SMALL_WRITE_BYTES ? smallWriteBytes : largeWriteBytes) < MAX_BYTES
-                && (recordCount <= MAX_SHORT_WRITE_RECORD_COUNT || totalRecordCount < MAX_RECORD_COUNT);
+                && (isShortWrite(recordCount) || totalRecordCount < MAX_RECORD_COUNT);
     }
 
     /** Returns the heap that the execution of the unapplied writes may add. */

@@ -18,7 +18,7 @@ public final class ApplyQueue {
     private static final long LONG_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** A queued entry or action, whose {@code step} returns true when it is finished. */
-    private record Task(BooleanSupplier step, int sizeBytes) {}
+    private record Task(BooleanSupplier step, int sizeBytes, long queuedNanos) {}
 
     private final ArrayDeque<Task> tasks = new ArrayDeque<>(0);
     private final ServiceContext context;
@@ -53,12 +53,17 @@ public final class ApplyQueue {
         }
     }
 
+    /** Returns how long the oldest task has been in the queue, or 0 if that is empty. */
+    public long getLagNanos() {
+        return tasks.isEmpty() ? 0 : context.getNanoTime() - tasks.element().queuedNanos();
+    }
+
     public long getQueuedBytes() {
         return queuedBytes;
     }
 
     public void addEntry(BooleanSupplier step, int sizeBytes) {
-        tasks.add(new Task(step, sizeBytes + TASK_OVERHEAD_BYTES));
+        tasks.add(new Task(step, sizeBytes + TASK_OVERHEAD_BYTES, context.getNanoTime()));
         queuedBytes += sizeBytes + TASK_OVERHEAD_BYTES;
         slicer.drainQueue();
         // Two short tasks per new one empty the queue at any request rate.

@@ -24,6 +24,7 @@ import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.commands.LogExecutor;
+import io.viewstamp.statemachine.cost.LaggingBackups;
 import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.format.LogEntry;
@@ -62,6 +63,7 @@ public final class NamespaceService implements GroupService {
     private final HistoryPins pins;
     private final ApplyQueue applyQueue;
     private final RenewalRecord renewalRecord;
+    private final LaggingBackups laggingBackups = new LaggingBackups();
     private @Nullable LogEntry suspendedEntry;
     private int servingStopCount;
     private long processedRecordCount;
@@ -166,6 +168,16 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public long getApplyLagNanos() {
+        return applyQueue.getLagNanos();
+    }
+
+    @Override
+    public void recordBackupLag(String backup, boolean isLagging) {
+        laggingBackups.recordReport(backup, isLagging, context.getNanoTime());
+    }
+
+    @Override
     public boolean applyStep(long opNumber, byte[] command) {
         if (reads != null) {
             reads.beforeApplyStep();
@@ -239,7 +251,8 @@ public final class NamespaceService implements GroupService {
         int stopCount = servingStopCount;
         runAfterApplied(() -> {
             if (stopCount == servingStopCount) {
-                primary = new WriteProcessor(context, options, state, executor, pins, applyQueue, renewalRecord);
+                primary = new WriteProcessor(
+                        context, options, state, executor, pins, applyQueue, renewalRecord, laggingBackups);
             }
         });
     }
@@ -373,6 +386,10 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public long getTickDelayMillis() {
+        if (isApplying()) {
+            // A backup's ticks report its lag.
+            return 0;
+        }
         long delayMillis = Math.min(
                 primary == null ? Long.MAX_VALUE : primary.getTickDelayMillis(),
                 reads == null ? Long.MAX_VALUE : reads.getTickDelayMillis());

@@ -29,6 +29,7 @@ import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.commands.CommandHandlers;
 import io.viewstamp.statemachine.commands.LogExecutor;
 import io.viewstamp.statemachine.commands.PrimaryInputs;
+import io.viewstamp.statemachine.cost.LaggingBackups;
 import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.HoldLimit;
 import io.viewstamp.statemachine.format.LogEntry;
@@ -133,7 +134,8 @@ final class WriteProcessor implements PrimaryInputs {
             LogExecutor executor,
             HistoryPins pins,
             ApplyQueue applyQueue,
-            RenewalRecord renewalRecord) {
+            RenewalRecord renewalRecord,
+            LaggingBackups laggingBackups) {
         this.context = context;
         this.options = options;
         this.state = state;
@@ -159,7 +161,7 @@ final class WriteProcessor implements PrimaryInputs {
         this.deferredRegistrations = new DeferredRegistrations(context);
         this.tickets = new TicketTable(context, state.keys);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
-        this.admission = new WriteAdmission(context, state, log, clock, pins, upgrade::getLoggedLevel);
+        this.admission = new WriteAdmission(context, state, log, clock, pins, laggingBackups, upgrade::getLoggedLevel);
         this.lastProbeMillis = clock.getMillis();
     }
 

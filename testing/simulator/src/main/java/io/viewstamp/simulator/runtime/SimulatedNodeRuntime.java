@@ -28,6 +28,7 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
     private final SimulatedLoop blockingThread;
     private final long wallClockOffsetMicros;
     private @Nullable Consumer<String> exitHandler;
+    private boolean hasManyTlsClients;
 
     public SimulatedNodeRuntime(SimulatedProcess process, SimulatedNetwork network, int replicaLoopCount) {
         this.process = process;
@@ -56,6 +57,11 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
 
     public void stallBlockingThread(long durationNanos) {
         blockingThread.stall(durationNanos);
+    }
+
+    /** Adds {@code iterationNanos} to each iteration of the replica loops. */
+    public void setIterationNanos(long iterationNanos) {
+        replicaLoops.forEach(loop -> loop.setTaskNanos(iterationNanos));
     }
 
     /** Adds {@code syncNanos} to each batch of the WAL. */
@@ -126,6 +132,21 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
     @Override
     public Network getNetwork() {
         return this;
+    }
+
+    /** Makes the node act as if it used TLS, and as many clients as it admits in its first seconds had connected. */
+    public void simulateManyTlsClients() {
+        hasManyTlsClients = true;
+    }
+
+    @Override
+    public boolean hasTls() {
+        return hasManyTlsClients;
+    }
+
+    @Override
+    public boolean isClientHandshakeLimitReached() {
+        return hasManyTlsClients;
     }
 
     @Override

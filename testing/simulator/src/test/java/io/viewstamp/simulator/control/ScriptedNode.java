@@ -221,6 +221,15 @@ public final class ScriptedNode {
         runtime.setSyncNanos(durationMillis * Scheduler.MILLISECOND);
     }
 
+    public void setIterationMicros(long durationMicros) {
+        runtime.setIterationNanos(durationMicros * Scheduler.MICROSECOND);
+    }
+
+    /** Applies to the running process. */
+    public void simulateManyTlsClients() {
+        runtime.simulateManyTlsClients();
+    }
+
     public void stallDisk(long durationMillis) {
         runtime.stallDisk(durationMillis * Scheduler.MILLISECOND);
     }
