@@ -16,7 +16,8 @@ const proxy = net.createServer(downstream => {
 proxy.listen(0, '127.0.0.1', async () => {
   const observer = new Etcd3({ hosts: process.argv[2] });
   const writer = new Etcd3({ hosts: `127.0.0.1:${proxy.address().port}`, faultHandling });
-  await writer.get(key);
+  // The first write of a connection needs a PING, which the proxy is about to withhold.
+  await writer.put(`${key}-first`).value('');
   links.forEach(link => link.upstream.unpipe());
   const put = writer.put(key).value('value').exec().catch(() => {});
   while (!(await observer.get(key).exists()));

@@ -56,6 +56,20 @@ public final class TxnOperations {
                 : operation.getPut();
     }
 
+    /** Returns the puts that {@code command} can execute, in any branch, and the largest put of each increment. */
+    public static List<PutRequest> listPuts(Command command) {
+        if (command.hasPut()) {
+            return List.of(command.getPut());
+        }
+        List<PutRequest> puts = new ArrayList<>(0);
+        forEachOperation(command.getTxn(), operation -> {
+            if (storesValue(operation)) {
+                puts.add(getLargestPut(operation));
+            }
+        });
+        return puts;
+    }
+
     /** Returns the deletions that {@code command} can execute, in any branch. */
     public static List<DeleteRangeRequest> listDeletions(Command command) {
         if (command.hasDeleteRange()) {

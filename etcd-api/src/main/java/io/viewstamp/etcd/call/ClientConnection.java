@@ -11,7 +11,9 @@ import io.netty.channel.ChannelPromise;
 import io.viewstamp.etcd.budget.BufferBudget.Priority;
 import io.viewstamp.etcd.budget.BufferBudget.Reservation;
 import io.viewstamp.security.Authenticator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,6 +33,8 @@ public final class ClientConnection extends ChannelDuplexHandler {
     /** The memory that is counted for each connection covers headers of this size. */
     private static final int INCLUDED_HEADER_BYTES = 8 * 1024;
 
+    private static final int MAX_CONFIRMED_NAMESPACE_COUNT = 8;
+
     public final Channel channel;
     public final LoopConnections loopConnections;
     public final @Nullable Authenticator authenticator;
@@ -47,6 +51,7 @@ public final class ClientConnection extends ChannelDuplexHandler {
     /** The calls whose first message has not arrived. */
     final Set<CallListener<?, ?>> emptyCalls = new HashSet<>();
 
+    private final Map<String, ConfirmedRevisions> confirmedRevisionsByNamespace = new HashMap<>(0);
     private final Reservation unrequestedInput;
     private final Reservation incompleteHeaders;
     private boolean isAuthenticated;
@@ -113,7 +118,7 @@ public final class ClientConnection extends ChannelDuplexHandler {
     }
 
     /** Completes once every frame that the client had sent by now has been handled. */
-    CompletableFuture<Boolean> startRoundTrip() {
+    public CompletableFuture<Boolean> startRoundTrip() {
         if (!channel.isOpen()) {
             return CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException());
         }
@@ -125,6 +130,13 @@ public final class ClientConnection extends ChannelDuplexHandler {
             pings = new ClientPings(channel);
         }
         return pings.startRoundTrip();
+    }
+
+    public ConfirmedRevisions getConfirmedRevisions(String namespace) {
+        if (confirmedRevisionsByNamespace.size() > MAX_CONFIRMED_NAMESPACE_COUNT) {
+            confirmedRevisionsByNamespace.clear();
+        }
+        return confirmedRevisionsByNamespace.computeIfAbsent(namespace, _ -> new ConfirmedRevisions());
     }
 
     public void onPingAcknowledged(long payload) {

@@ -9,21 +9,21 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class AvailabilityProbe {
     private final Keyspace keyspace;
-    private final ArrayDeque<CompletableFuture<Boolean>> pendingResults = new ArrayDeque<>(0);
+    private final ArrayDeque<CompletableFuture<Long>> pendingResults = new ArrayDeque<>(0);
 
     AvailabilityProbe(Keyspace keyspace) {
         this.keyspace = keyspace;
     }
 
-    /** Completes once the namespace has served a read. The results complete in call order, even if the reads do not. */
-    public CompletableFuture<Boolean> confirmAvailability() {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
+    /** Returns the revision of a read that the namespace has served. The results complete in call order, even if the reads do not. */
+    public CompletableFuture<Long> confirmAvailability() {
+        CompletableFuture<Long> result = new CompletableFuture<>();
         pendingResults.add(result);
         Futures.onCompletion(
                 keyspace.fetchInfo(),
-                _ -> {
+                info -> {
                     while (!result.isDone()) {
-                        pendingResults.remove().complete(true);
+                        pendingResults.remove().complete(info.getRevision());
                     }
                 },
                 error -> {

@@ -43,7 +43,7 @@ public final class EtcdResponses {
         return result.build();
     }
 
-    static Etcd.PutResponse toPut(PutResponse response, Etcd.ResponseHeader header) {
+    public static Etcd.PutResponse toPut(PutResponse response, Etcd.ResponseHeader header) {
         Etcd.PutResponse.Builder result = Etcd.PutResponse.newBuilder().setHeader(header);
         if (response.hasPrevious()) {
             result.setPrevKv(toKeyValue(response.getPrevious()));

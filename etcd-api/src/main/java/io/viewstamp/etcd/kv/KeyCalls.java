@@ -1,8 +1,6 @@
 package io.viewstamp.etcd.kv;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Context;
-import io.viewstamp.etcd.call.OpenReleases;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
@@ -18,21 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** etcd's KV service, except for {@link RangeCall}. */
+/** etcd's KV service, except for {@link RangeCall}, Put and DeleteRange. */
 public final class KeyCalls {
 
     public static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private KeyCalls() {}
-
-    public static CompletableFuture<Etcd.PutResponse> putKey(
-            Keyspace keyspace, OpenReleases openReleases, Etcd.PutRequest request) {
-        Command.Builder command = Command.newBuilder().setPut(NativeRequests.toPut(request));
-        Context call = Context.current();
-        return openReleases
-                .runAfterReleases(keyspace.getName(), command.build(), () -> keyspace.execute(command, call))
-                .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
-    }
 
     public static CompletableFuture<Etcd.TxnResponse> executeTxn(
             Keyspace keyspace,

@@ -43,7 +43,7 @@ public final class NativeRequests {
                 .setMaxCreateRevision(request.getMaxCreateRevision());
     }
 
-    static PutRequest.Builder toPut(Etcd.PutRequest request) {
+    public static PutRequest.Builder toPut(Etcd.PutRequest request) {
         checkKey(request.getKey());
         if (request.getIgnoreValue() && !request.getValue().isEmpty()) {
             throw EtcdErrors.VALUE_PROVIDED.asRuntimeException();

@@ -17,6 +17,7 @@ import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The calls of etcd's Lock and Election services that neither wait nor release. Both services keep a queue as the keys
@@ -69,13 +70,16 @@ public final class QueueCalls {
     }
 
     public static CompletableFuture<Etcd.HeaderResponse> proclaimValue(
-            Keyspace keyspace, Etcd.ProclaimRequest request) {
+            Keyspace keyspace,
+            Etcd.ProclaimRequest request,
+            Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         Etcd.LeaderKey leader = request.getLeader();
         PutRequest.Builder put = PutRequest.newBuilder()
                 .setKey(leader.getKey())
                 .setValue(request.getValue())
                 .setKeepSession(true);
-        return executeIfQueued(keyspace, leader, TxnOperation.newBuilder().setPut(put))
+        return executeIfQueued(
+                        commandExecutor, leader, TxnOperation.newBuilder().setPut(put))
                 .thenApply(txn -> {
                     if (!txn.getSucceeded()) {
                         throw EtcdErrors.ELECTION_NOT_LEADER.asRuntimeException();
@@ -85,11 +89,14 @@ public final class QueueCalls {
     }
 
     private static CompletableFuture<TxnResponse> executeIfQueued(
-            Keyspace keyspace, Etcd.LeaderKey leader, TxnOperation.Builder operation) {
+            Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor,
+            Etcd.LeaderKey leader,
+            TxnOperation.Builder operation) {
         if (leader.getKey().isEmpty()) {
             throw EtcdErrors.LEADER_KEY_MISSING.asRuntimeException();
         }
-        return keyspace.execute(Command.newBuilder()
+        return commandExecutor
+                .apply(Command.newBuilder()
                         .setTxn(TxnRequest.newBuilder()
                                 .addCompares(Compare.newBuilder()
                                         .setKey(leader.getKey())

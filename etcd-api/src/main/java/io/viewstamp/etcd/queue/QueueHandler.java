@@ -11,6 +11,7 @@ import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.lease.LeaseCalls;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.etcd.release.OrderedWrite;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
@@ -81,14 +82,16 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     }
 
     private void writeUnlessCancelled(
-            CompletableFuture<?> availability, PutRequest.Builder put, Compare.Builder condition) {
-        CompletableFuture<Boolean> confirmation = call.getConnection()
+            CompletableFuture<Long> readRevision, PutRequest.Builder put, Compare.Builder condition) {
+        CompletableFuture<Long> confirmedRevision = call.getConnection()
                 .openReleases
                 .runAfterReleases(
-                        keyspace.getName(), Command.newBuilder().setPut(put).build(), call::confirmNotCancelled)
-                .thenCombine(availability, (isOpen, _) -> isOpen);
-        call.retainRequestDuring(confirmation);
-        continueWith(confirmation, _ -> writeCandidate(put, condition));
+                        keyspace.getName(),
+                        Command.newBuilder().setPut(put).build(),
+                        () -> readRevision.thenCompose(
+                                revision -> call.confirmNotCancelled().thenApply(_ -> revision)));
+        call.retainRequestDuring(confirmedRevision);
+        continueWith(confirmedRevision, revision -> writeCandidate(revision, put, condition));
     }
 
     /**
@@ -96,14 +99,18 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
      * existed while this call was open is rewritten, or a delayed call would withdraw the key of its own repetition. After a
      * second conflict any version of that key is rewritten, so that frequent writes cannot hold the call up.
      */
-    private void writeCandidate(PutRequest.Builder put, Compare.Builder condition) {
+    private void writeCandidate(long confirmedRevision, PutRequest.Builder put, Compare.Builder condition) {
         TxnRequest.Builder txn = TxnRequest.newBuilder()
                 .addCompares(condition.setKey(put.getKey()))
                 .addSuccess(TxnOperation.newBuilder().setPut(put))
                 .addSuccess(QueueCalls.selectKey(put.getKey()))
                 .addFailure(QueueCalls.selectKey(put.getKey()));
-        CompletableFuture<CommandResult> write =
-                keyspace.execute(Command.newBuilder().setTxn(txn), requireNonNull(callContext));
+        CompletableFuture<CommandResult> write = new OrderedWrite(
+                        keyspace,
+                        call,
+                        requireNonNull(callContext),
+                        Command.newBuilder().setTxn(txn).build())
+                .executeSince(confirmedRevision);
         call.retainRequestDuring(write);
         Futures.onCompletion(
                 write,
@@ -121,7 +128,7 @@ public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                         Compare.Builder next = condition.getModRevision() == 0
                                 ? Compare.newBuilder().setModRevision(current.getModRevision())
                                 : Compare.newBuilder().setCreateRevision(current.getCreateRevision());
-                        writeUnlessCancelled(CompletableFuture.completedFuture(result), put, next);
+                        writeUnlessCancelled(CompletableFuture.completedFuture(result.getRevision()), put, next);
                         return;
                     }
                     candidate = stored.getFirst();

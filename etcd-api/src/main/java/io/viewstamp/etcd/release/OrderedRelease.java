@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Executes a command that deletes leased keys, so that it never takes effect after a call that started after its cancellation.
+ * Executes a command so that it never takes effect after a write that started after its cancellation, nor after such a read of
+ * what it deletes.
  * It acquires a ticket from the primary, confirms with a PING that the client still waits, and submits the command with the
  * ticket. A cancellation therefore either stops the command, or follows the ticket, for which all later calls wait.
  */
@@ -54,7 +55,9 @@ final class OrderedRelease {
                 .setRequestId(ThreadLocalRandom.current().nextLong())
                 .setCommand(command)
                 .setLifetimeMillis(FIRST_LIFETIME_MILLIS);
-        if (command.hasTxn()) {
+        if (command.hasPut()) {
+            ticketRequest.getCommandBuilder().getPutBuilder().clearValue();
+        } else if (command.hasTxn()) {
             clearValues(ticketRequest.getCommandBuilder().getTxnBuilder());
         }
     }

@@ -1,4 +1,4 @@
-/** The calls that can release a lock: deletions, transactions, Unlock, Resign and LeaseRevoke. */
+/** Orders each write and release against the calls that start after its cancellation. */
 @NullMarked
 package io.viewstamp.etcd.release;
 

@@ -34,8 +34,8 @@ import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.etcd.queue.ObserveHandler;
 import io.viewstamp.etcd.queue.QueueCalls;
 import io.viewstamp.etcd.queue.QueueHandler;
-import io.viewstamp.etcd.release.ReleaseCall;
 import io.viewstamp.etcd.watch.WatchHandler;
+import io.viewstamp.etcd.write.WriteCall;
 import io.viewstamp.security.AuditLog;
 import io.viewstamp.security.AuditRecord;
 import io.viewstamp.security.Principal;
@@ -86,18 +86,9 @@ final class CallRouter {
                                         call.isJson(),
                                         call::reserveResponse)
                                 .readRange()));
-        addMethod(
-                EtcdMethods.PUT,
-                Priority.SHORT_CALL,
-                _ -> Access.WRITE,
-                (call, keyspace, _) -> new UnaryHandler<>(
-                        call,
-                        keyspace,
-                        _ -> Access.WRITE,
-                        (view, request) -> KeyCalls.putKey(view, call.getConnection().openReleases, request)));
-        addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);
-        addRelease(
-                EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, ReleaseCall::executeTxn);
+        addWrite(EtcdMethods.PUT, WriteCall::putKey);
+        addWrite(EtcdMethods.DELETE_RANGE, WriteCall::deleteRange);
+        addWrite(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, WriteCall::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
         addMethod(
                 EtcdMethods.WATCH,
@@ -114,7 +105,7 @@ final class CallRouter {
                         keyspace,
                         _ -> Access.WRITE,
                         (view, request) -> LeaseCalls.grantLease(view, request, call.getConnection().clientId)));
-        addRelease(EtcdMethods.LEASE_REVOKE, ReleaseCall::revokeLease);
+        addWrite(EtcdMethods.LEASE_REVOKE, WriteCall::revokeLease);
         addUnary(EtcdMethods.LEASE_TIME_TO_LIVE, _ -> Access.READ, LeaseCalls::describeLease);
         addUnary(EtcdMethods.LEASE_LEASES, _ -> Access.READ, (keyspace, _) -> LeaseCalls.listLeases(keyspace));
         addMethod(
@@ -128,14 +119,14 @@ final class CallRouter {
                 Priority.LONG_CALL,
                 _ -> Access.WRITE,
                 (call, keyspace, _) -> new QueueHandler.Lock(call, keyspace));
-        addRelease(EtcdMethods.UNLOCK, ReleaseCall::releaseLock);
+        addWrite(EtcdMethods.UNLOCK, WriteCall::releaseLock);
         addMethod(
                 EtcdMethods.CAMPAIGN,
                 Priority.LONG_CALL,
                 _ -> Access.WRITE,
                 (call, keyspace, _) -> new QueueHandler.Campaign(call, keyspace));
-        addUnary(EtcdMethods.PROCLAIM, _ -> Access.WRITE, QueueCalls::proclaimValue);
-        addRelease(EtcdMethods.RESIGN, ReleaseCall::resignLeadership);
+        addWrite(EtcdMethods.PROCLAIM, WriteCall::proclaimValue);
+        addWrite(EtcdMethods.RESIGN, WriteCall::resignLeadership);
         addUnary(EtcdMethods.LEADER, _ -> Access.READ, QueueCalls::getLeader);
         addMethod(
                 EtcdMethods.OBSERVE,
@@ -199,15 +190,15 @@ final class CallRouter {
                 (call, keyspace, _) -> new UnaryHandler<>(call, keyspace, classifier, function));
     }
 
-    private <Q, R> void addRelease(
-            MethodDescriptor<Q, R> method, BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
-        addRelease(method, _ -> Access.WRITE, function);
+    private <Q, R> void addWrite(
+            MethodDescriptor<Q, R> method, BiFunction<WriteCall, Q, CompletableFuture<R>> function) {
+        addWrite(method, _ -> Access.WRITE, function);
     }
 
-    private <Q, R> void addRelease(
+    private <Q, R> void addWrite(
             MethodDescriptor<Q, R> method,
             Function<Q, Access> classifier,
-            BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
+            BiFunction<WriteCall, Q, CompletableFuture<R>> function) {
         addMethod(
                 method,
                 Priority.SHORT_CALL,
@@ -216,7 +207,7 @@ final class CallRouter {
                         call,
                         keyspace,
                         classifier,
-                        (view, request) -> function.apply(new ReleaseCall(view, call), request)));
+                        (view, request) -> function.apply(new WriteCall(view, call), request)));
     }
 
     private <Q, R> void addMethod(

@@ -168,7 +168,7 @@ class KeyspaceTest {
                 delayedKeyspace,
                 Etcd.ProclaimRequest.newBuilder()
                         .setLeader(Etcd.LeaderKey.newBuilder().setKey(KEY))
-                        .build());
+                        .build(), delayedKeyspace::execute);
 
         assertThat(response).isNotDone();
         scheduledTasks.getFirst().run();

@@ -19,6 +19,7 @@ import io.viewstamp.etcd.call.LoopConnections;
 import io.viewstamp.etcd.call.StubCall;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.etcd.write.WriteCall;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
@@ -126,7 +127,9 @@ class LevelThreeReleaseTest {
                 connections,
                 BufferBudget.Priority.SHORT_CALL);
 
-        CompletableFuture<?> deletion = new ReleaseCall(keyspace, call)
+        call.getConnection().getConfirmedRevisions(keyspace.getName()).onPingAcknowledged(revision);
+
+        CompletableFuture<?> deletion = new WriteCall(keyspace, call)
                 .deleteRange(Etcd.DeleteRangeRequest.newBuilder()
                         .setKey(ByteString.copyFromUtf8(key))
                         .build());

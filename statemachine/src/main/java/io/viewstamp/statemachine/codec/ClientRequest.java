@@ -28,6 +28,10 @@ public sealed interface ClientRequest
         return 0;
     }
 
+    default long confirmedRevision() {
+        return 0;
+    }
+
     Request.BodyCase getBodyCase();
 
     /** Is free only for a {@link General} request. */
@@ -69,9 +73,10 @@ public sealed interface ClientRequest
         int writeOffset = reader.getPosition() - writeLength;
         int timeoutMillis = (int) reader.readVarint(Request.TIMEOUT_MILLIS_FIELD_NUMBER);
         long releaseBarrier = reader.readVarint(Request.RELEASE_BARRIER_FIELD_NUMBER);
+        long confirmedRevision = reader.readVarint(Request.CONFIRMED_REVISION_FIELD_NUMBER);
         KeyWrite write =
                 reader.isComplete() ? KeyWrite.tryDecode(LogEntries.wrapWrite(buffer, writeOffset, writeLength)) : null;
-        return write == null ? null : new Put(id, groupId, timeoutMillis, releaseBarrier, write);
+        return write == null ? null : new Put(id, groupId, timeoutMillis, releaseBarrier, confirmedRevision, write);
     }
 
     /** A range request with no field but a valid key. */
@@ -91,7 +96,8 @@ public sealed interface ClientRequest
     }
 
     /** A put, a compare-and-set or a fenced write. */
-    record Put(long id, long groupId, int timeoutMillis, long releaseBarrier, KeyWrite write) implements ClientRequest {
+    record Put(long id, long groupId, int timeoutMillis, long releaseBarrier, long confirmedRevision, KeyWrite write)
+            implements ClientRequest {
         @Override
         public Request.BodyCase getBodyCase() {
             return Request.BodyCase.WRITE;
@@ -150,6 +156,11 @@ public sealed interface ClientRequest
         }
 
         @Override
+        public long confirmedRevision() {
+            return message.getConfirmedRevision();
+        }
+
+        @Override
         public Request.BodyCase getBodyCase() {
             return message.getBodyCase();
         }
@@ -165,6 +176,7 @@ public sealed interface ClientRequest
                 .setId(request.id())
                 .setGroupId(request.groupId())
                 .setTimeoutMillis(request.timeoutMillis())
-                .setReleaseBarrier(request.releaseBarrier());
+                .setReleaseBarrier(request.releaseBarrier())
+                .setConfirmedRevision(request.confirmedRevision());
     }
 }

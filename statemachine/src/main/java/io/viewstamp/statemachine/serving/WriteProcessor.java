@@ -307,7 +307,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported(state.isActive());
-        Failure ticketRefusal = tickets.admitWrite(decoded);
+        Failure ticketRefusal = tickets.admitWrite(decoded, upgrade.getLoggedLevel());
         if (decoded instanceof ClientRequest.Put put
                 && ticketRefusal == null
                 && !deferredRegistrations.containsClient(put.write().clientId())
@@ -316,6 +316,7 @@ final class WriteProcessor implements PrimaryInputs {
             checkSubmitted(log.submit(put, caller));
             resultEvictor.keepResults(put.write().clientId(), put.timeoutMillis());
             admission.onAppended(log.getLastOpNumber());
+            tickets.onAppended(put, log.getLastOpNumber());
             return true;
         }
         Request request = decoded.toMessage();
@@ -354,7 +355,9 @@ final class WriteProcessor implements PrimaryInputs {
         resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
         // A refusal has replaced the command, and the logged one is what apply subtracts.
         countRevocation(entry.getWrite().getCommand(), 1);
-        tickets.onAppended(decoded, log.getLastOpNumber());
+        if (ticketRefusal == null) {
+            tickets.onAppended(decoded, log.getLastOpNumber());
+        }
         return true;
     }
 
@@ -458,8 +461,8 @@ final class WriteProcessor implements PrimaryInputs {
     void apply(long opNumber, WorkBudget budget) {
         LogWriter.Submission submission = log.getSubmission(opNumber);
         if (submission.keyWrite() != null) {
-            tickets.onApplied(opNumber);
             applyKeyWrite(submission, submission.keyWrite());
+            tickets.onApplied(opNumber);
             tickCompactorIfDue();
             return;
         }

@@ -12,22 +12,25 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the tickets that cover a key or session of a {@link Footprint}. The ticket of a session covers its present keys. */
 final class TicketIndex {
     private final KeyStore keys;
+    private final Function<Ticket, List<KeyRange>> rangeSelector;
     private final NavigableMap<byte[], List<Ticket>> ticketsByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<Long, List<Ticket>> ticketsBySessionId = new TreeMap<>();
     private final Set<Ticket> rangeTickets = new LinkedHashSet<>();
 
-    TicketIndex(KeyStore keys) {
+    TicketIndex(KeyStore keys, Function<Ticket, List<KeyRange>> rangeSelector) {
+        this.rangeSelector = rangeSelector;
         this.keys = keys;
     }
 
     void addTicket(Ticket ticket) {
-        for (KeyRange range : ticket.ranges) {
+        for (KeyRange range : rangeSelector.apply(ticket)) {
             if (range.isSingleKey) {
                 ticketsByKey
                         .computeIfAbsent(range.start, _ -> new ArrayList<>(1))
@@ -44,7 +47,7 @@ final class TicketIndex {
     }
 
     void removeTicket(Ticket ticket) {
-        ticket.ranges.forEach(range -> removeEntry(ticketsByKey, range.start, ticket));
+        rangeSelector.apply(ticket).forEach(range -> removeEntry(ticketsByKey, range.start, ticket));
         removeEntry(ticketsBySessionId, ticket.sessionId, ticket);
         rangeTickets.remove(ticket);
     }
@@ -68,7 +71,7 @@ final class TicketIndex {
         }
         if (found == null && footprint.listedSessionId != 0) {
             Predicate<Ticket> deletesListedKey = filter.and(ticket ->
-                    ticket.ranges.stream().anyMatch(range -> keys.hasSessionKeyIn(footprint.listedSessionId, range)));
+                    rangeSelector.apply(ticket).stream().anyMatch(range -> keys.hasSessionKeyIn(footprint.listedSessionId, range)));
             found = findInLists(ticketsByKey.values(), deletesListedKey);
             found = found == null ? findFirst(rangeTickets, deletesListedKey) : found;
         }
@@ -81,7 +84,7 @@ final class TicketIndex {
                 ? found
                 : findFirst(
                         rangeTickets,
-                        filter.and(ticket -> ticket.ranges.stream().anyMatch(range::overlapsRange)));
+                        filter.and(ticket -> rangeSelector.apply(ticket).stream().anyMatch(range::overlapsRange)));
     }
 
     private @Nullable Ticket findByKey(byte[] key, Predicate<Ticket> filter) {

@@ -3,6 +3,7 @@ package io.viewstamp.statemachine.tickets;
 import io.viewstamp.protocol.AcquireTicketRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.statemachine.RequestException;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +38,16 @@ public final class TicketTable {
             .setMessage("the release_ticket has expired, was used, or is from another primary")
             .build();
 
+    private static final Failure CONFLICT = Failure.newBuilder()
+            .setCode(FailureCode.FENCED)
+            .setMessage("a key of the command may have been written since its confirmed_revision")
+            .build();
+
     private final ServiceContext context;
     private final KeyStore keys;
     private final TicketIndex index;
+    private final TicketIndex putIndex;
+    private final long startRevision;
     private final Long2ObjectLinkedOpenHashMap<Ticket> ticketsByNumber = new Long2ObjectLinkedOpenHashMap<>(0);
 
     /** Outlasts the tickets, so that the late duplicate of a request gets no ticket that nobody would use. */
@@ -53,10 +62,15 @@ public final class TicketTable {
     private long lastNumber;
     private long totalBytes;
 
+    /** Null before the first write of an etcd call. */
+    private @Nullable RecentWrites recentWrites;
+
     public TicketTable(ServiceContext context, KeyStore keys) {
         this.context = context;
         this.keys = keys;
-        this.index = new TicketIndex(keys);
+        this.index = new TicketIndex(keys, ticket -> ticket.ranges);
+        this.putIndex = new TicketIndex(keys, ticket -> ticket.putKeys);
+        this.startRevision = keys.getRevision();
     }
 
     /**
@@ -88,6 +102,7 @@ public final class TicketTable {
         totalBytes += ticket.sizeBytes;
         ticketsByNumber.put(ticket.number, ticket);
         index.addTicket(ticket);
+        putIndex.addTicket(ticket);
         numbersByRequestId.put(acquisition.getRequestId(), ticket.number);
         if (numbersByRequestId.size() > MAX_REQUEST_ID_COUNT) {
             numbersByRequestId.removeFirstLong();
@@ -119,8 +134,17 @@ public final class TicketTable {
      * Returns the refusal of a write, or null if it may be appended now. A write without a barrier is native and never waits.
      * If it may acquire a lock, it ends the unused tickets for that key instead, so that their releases start again.
      */
-    public @Nullable Failure admitWrite(ClientRequest write) {
+    public @Nullable Failure admitWrite(ClientRequest write, int featureLevel) {
         long ticketNumber = write.releaseTicket();
+        if (ticketNumber != 0 || write.releaseBarrier() != 0) {
+            recentWrites = recentWrites == null ? new RecentWrites(keys, startRevision) : recentWrites;
+            // A lower level has no ticket with which the write could be repeated.
+            if (write.confirmedRevision() != 0
+                    && featureLevel >= FeatureLevel.RELEASE_TICKETS
+                    && recentWrites.hasConflict(write, write.confirmedRevision())) {
+                return CONFLICT;
+            }
+        }
         if (ticketNumber != 0) {
             Ticket ticket = ticketsByNumber.get(ticketNumber);
             return ticket != null && ticket.isUnused() ? null : INVALID_TICKET;
@@ -150,11 +174,17 @@ public final class TicketTable {
             ticket.opNumber = opNumber;
             usedTickets.add(ticket);
         }
+        if (recentWrites != null) {
+            recentWrites.onAppended(write, opNumber);
+        }
     }
 
     public void onApplied(long opNumber) {
         while (!usedTickets.isEmpty() && usedTickets.getFirst().opNumber <= opNumber) {
             removeTicket(usedTickets.remove());
+        }
+        if (recentWrites != null) {
+            recentWrites.onApplied(opNumber);
         }
     }
 
@@ -176,6 +206,7 @@ public final class TicketTable {
     private void removeTicket(Ticket ticket) {
         ticketsByNumber.remove(ticket.number);
         index.removeTicket(ticket);
+        putIndex.removeTicket(ticket);
         totalBytes -= ticket.sizeBytes;
     }
 
@@ -185,14 +216,16 @@ public final class TicketTable {
             return null;
         }
         long barrier = resolveBarrier(request);
-        Ticket ticket = index.findTicket(
-                Footprint.fromRequest(request), other -> other.number <= barrier && (isRead || other.isUnused()));
+        Footprint footprint = Footprint.fromRequest(request);
+        Predicate<Ticket> isEarlier = other -> other.number <= barrier && (isRead || other.isUnused());
+        Ticket ticket = index.findTicket(footprint, isEarlier);
+        ticket = ticket != null || isRead ? ticket : putIndex.findTicket(footprint, isEarlier);
         if (ticket == null) {
             return null;
         }
         long ageMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - ticket.grantNanos);
         return createRefusal(
-                "an earlier etcd call is deleting a key or lease of this request, for up to "
+                "an earlier etcd call is changing a key or lease of this request, for up to "
                         + ReleaseTickets.MAX_LIFETIME_MILLIS + " ms",
                 barrier,
                 Math.clamp(ageMillis / 2, 1, MAX_RETRY_DELAY_MILLIS));

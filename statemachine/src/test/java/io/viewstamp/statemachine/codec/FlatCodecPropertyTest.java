@@ -116,6 +116,7 @@ class FlatCodecPropertyTest {
                 .setGroupId(request.groupId())
                 .setTimeoutMillis(request.timeoutMillis())
                 .setReleaseBarrier(request.releaseBarrier())
+                .setConfirmedRevision(request.confirmedRevision())
                 .build();
     }
 

@@ -188,7 +188,7 @@ class TicketTableTest {
                 switch (releaseKind) {
                     case "key" -> delete("lock/a", "");
                     case "range" -> delete("lock/", "lock0");
-                    case "transaction" -> executeAll(put("data", ""), delete("lock/a", ""));
+                    case "transaction" -> executeAll(put("copy", ""), delete("lock/a", ""));
                     default -> revokeSession(sessionId);
                 });
 
@@ -211,6 +211,7 @@ class TicketTableTest {
                         write(putEphemeral("lock0", "", otherSessionId)),
                         readSession(otherSessionId, true)))
                 .noneMatch(this::isDelayed);
+        assertThat(isDelayed(write(put("copy", "")))).isEqualTo(releaseKind.equals("transaction"));
         Command.Builder reopening = Command.newBuilder();
         reopening.getOpenSessionBuilder().setSessionId(sessionId).setTtlMillis(60_000);
         assertThat(List.of(

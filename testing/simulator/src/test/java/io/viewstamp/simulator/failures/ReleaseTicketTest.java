@@ -39,7 +39,7 @@ class ReleaseTicketTest extends ScriptedFailureTest {
         assertThat(hasLock(remote)).isTrue();
         long ticket = acquireTicket(remote);
 
-        assertThatThrownBy(() -> hasLock(remote)).hasMessageContaining("an earlier etcd call is deleting");
+        assertThatThrownBy(() -> hasLock(remote)).hasMessageContaining("an earlier etcd call is changing");
         assertThat(remote.getValue("lock")).as("a native read").isEqualTo("holder");
 
         assertThat(releaseLock(remote, ticket).getDeleteRange().getDeletedCount())

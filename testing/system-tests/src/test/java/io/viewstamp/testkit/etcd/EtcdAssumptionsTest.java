@@ -122,7 +122,6 @@ class EtcdAssumptionsTest extends EtcdClusterTest {
     }
 
     @Test
-    @ExpectedFailure("An etcd Put that has timed out can overwrite a later one")
     void putThatHasTimedOutKeepsALaterValue() {
         client.put("key", copyFromUtf8("initial"));
         Etcd.PutRequest put = Etcd.PutRequest.newBuilder()

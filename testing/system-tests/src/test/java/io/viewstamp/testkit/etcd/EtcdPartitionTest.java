@@ -2,6 +2,7 @@ package io.viewstamp.testkit.etcd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.testkit.cluster.LocalNode;
@@ -39,6 +40,10 @@ class EtcdPartitionTest extends EtcdClusterTest {
     private static List<String> runWritesWithoutBackups() throws IOException {
         String endpoint = cluster.findPrimary("default").getEtcdAddress();
         List<LocalNode> backups = listBackups("default");
+        long revision;
+        try (EtcdClient writer = new EtcdClient(endpoint, "default")) {
+            revision = writer.put("go", ByteString.EMPTY);
+        }
         try (RunningProgram node =
                         new RunningProgram(List.of("node", "src/test/resources/etcd/node-single-put.js", endpoint));
                 RunningProgram etcdctl = new RunningProgram(List.of(
@@ -47,7 +52,8 @@ class EtcdPartitionTest extends EtcdClusterTest {
             etcdctl.waitForOutput("compares:");
             backups.forEach(LocalNode::pause);
             node.sendInput("");
-            etcdctl.sendInput("\nput go value\n\n\n");
+            // Any other first write of a connection waits for a read, and fails without effect.
+            etcdctl.sendInput("mod(\"go\") = \"" + revision + "\"\n\nput go value\n\n\n");
             node.waitForExit();
             etcdctl.waitForExit();
             return List.of(node.getOutput(), etcdctl.getOutput());

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -264,12 +266,17 @@ class EtcdQueueTest extends EtcdClusterTest {
                 .setLease(client.grantLease(600))
                 .build();
         Etcd.LeaderKey leader = client.call(EtcdMethods.CAMPAIGN, campaign).getLeader();
+        Queue<CompletableFuture<?>> puts = new ConcurrentLinkedQueue<>();
         try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
-                    client.call(EtcdMethods.PUT, createLeasedPut(leader.getKey(), leader.getLease()));
+                    puts.add(client.callAsync(EtcdMethods.PUT, createLeasedPut(leader.getKey(), leader.getLease())));
+                    // The first put is a conflict. Each later one may wait for the campaign's ticket, and so for this
+                    // PING.
+                    puts.element().join();
                     return true;
                 });
                 EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
             assertThat(distant.call(EtcdMethods.CAMPAIGN, campaign).getLeader()).isEqualTo(leader);
         }
+        puts.forEach(CompletableFuture::join);
     }
 }

@@ -296,19 +296,18 @@ class EtcdReleaseProgressTest extends EtcdClusterTest {
     }
 
     @Test
-    void deletionOfKeysThatNeverHadALeaseNeedsNoPing() {
+    void deletionsOfKeysThatNeverHadALeaseNeedOnePingInAll() {
         List.of("data/1", "data/1", "data/2").forEach(key -> keys.put(key, ""));
-        Etcd.DeleteRangeRequest.Builder deletion =
-                Etcd.DeleteRangeRequest.newBuilder().setKey(copyFromUtf8("data/1"));
-        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> false);
+        AtomicBoolean isFirstPing = new AtomicBoolean(true);
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> isFirstPing.getAndSet(false));
                 EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
-            assertThat(distant.call(EtcdMethods.DELETE_RANGE, deletion.build()).getDeleted())
-                    .isOne();
-            assertThat(distant.call(
-                                    EtcdMethods.DELETE_RANGE,
-                                    deletion.setRangeEnd(copyFromUtf8("data0")).build())
-                            .getDeleted())
-                    .isOne();
+            for (String key : List.of("data/1", "data/2")) {
+                Etcd.DeleteRangeRequest deletion = Etcd.DeleteRangeRequest.newBuilder()
+                        .setKey(copyFromUtf8(key))
+                        .build();
+                assertThat(distant.call(EtcdMethods.DELETE_RANGE, deletion).getDeleted())
+                        .isOne();
+            }
         }
     }
 

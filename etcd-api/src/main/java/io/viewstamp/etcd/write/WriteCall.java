@@ -1,22 +1,22 @@
-package io.viewstamp.etcd.release;
+package io.viewstamp.etcd.write;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.call.EtcdErrors;
 import io.viewstamp.etcd.call.OpenReleases;
-import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.etcd.kv.EtcdResponses;
 import io.viewstamp.etcd.kv.KeyCalls;
 import io.viewstamp.etcd.kv.NativeRequests;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.etcd.queue.ClientRecipes;
+import io.viewstamp.etcd.queue.QueueCalls;
+import io.viewstamp.etcd.release.OrderedWrite;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
-import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
@@ -26,8 +26,8 @@ import io.viewstamp.protocol.TxnRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A call that can release a lock. Translates it into a command, and passes that to {@link OrderedRelease} if it needs a ticket. */
-public final class ReleaseCall {
+/** A call that writes keys. Translates it into an {@link OrderedWrite}, which has a ticket at once if it may release a lock. */
+public final class WriteCall {
     /** The prefix of python-etcd3's locks. */
     private static final ByteString PYTHON_LOCK_PREFIX = ByteString.copyFromUtf8("/locks/");
 
@@ -40,9 +40,18 @@ public final class ReleaseCall {
     /** Continuations run outside the gRPC context of the call. */
     private final Context callContext = Context.current();
 
-    public ReleaseCall(Keyspace keyspace, EtcdCall<?> call) {
+    public WriteCall(Keyspace keyspace, EtcdCall<?> call) {
         this.keyspace = keyspace;
         this.call = call;
+    }
+
+    public CompletableFuture<Etcd.PutResponse> putKey(Etcd.PutRequest request) {
+        return executeWrite(Command.newBuilder().setPut(NativeRequests.toPut(request)))
+                .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
+    }
+
+    public CompletableFuture<Etcd.HeaderResponse> proclaimValue(Etcd.ProclaimRequest request) {
+        return QueueCalls.proclaimValue(keyspace, request, this::executeWrite);
     }
 
     public CompletableFuture<Etcd.HeaderResponse> releaseLock(Etcd.UnlockRequest request) {
@@ -74,7 +83,7 @@ public final class ReleaseCall {
 
     /** The mutex of etcd's Go client unlocks by deleting its key. */
     public CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Etcd.DeleteRangeRequest request) {
-        return executeDeletions(Command.newBuilder().setDeleteRange(NativeRequests.toDeleteRange(request)))
+        return executeWrite(Command.newBuilder().setDeleteRange(NativeRequests.toDeleteRange(request)))
                 .thenApply(result -> EtcdResponses.toDeleteRange(
                         result.getDeleteRange(), keyspace.createHeader(result.getRevision())));
     }
@@ -84,7 +93,7 @@ public final class ReleaseCall {
         return KeyCalls.executeTxn(
                 keyspace,
                 request,
-                command -> ClientRecipes.executeWithRewrites(keyspace, request, command, this::executeDeletions));
+                command -> ClientRecipes.executeWithRewrites(keyspace, request, command, this::executeWrite));
     }
 
     private CompletableFuture<Etcd.HeaderResponse> executeForHeader(Command.Builder command) {
@@ -94,12 +103,11 @@ public final class ReleaseCall {
                 .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
     }
 
-    private CompletableFuture<CommandResult> executeDeletions(Command.Builder builder) {
+    private CompletableFuture<CommandResult> executeWrite(Command.Builder builder) {
         Command command = builder.build();
         List<DeleteRangeRequest> deletions = TxnOperations.listDeletions(command);
         return deletions.isEmpty()
-                ? getOpenReleases()
-                        .runAfterReleases(keyspace.getName(), command, () -> keyspace.execute(builder, callContext))
+                ? getOpenReleases().runAfterReleases(keyspace.getName(), command, createWrite(command)::executeCommand)
                 : getOpenReleases().addRelease(keyspace.getName(), command, executeRelease(command, deletions));
     }
 
@@ -108,7 +116,7 @@ public final class ReleaseCall {
     }
 
     private CompletableFuture<CommandResult> executeRelease(Command command, List<DeleteRangeRequest> deletions) {
-        if (deletions.stream().anyMatch(ReleaseCall::isProbablyLeased)) {
+        if (deletions.stream().anyMatch(WriteCall::isProbablyLeased)) {
             return executeInOrder(command);
         }
         // A lower level ignores the guard of an attempt without a ticket, and any key may be a lock.
@@ -122,15 +130,15 @@ public final class ReleaseCall {
     private CompletableFuture<CommandResult> attemptWithoutTicket(Command command) {
         Request.Builder extraFields = Request.newBuilder();
         extraFields.getWriteBuilder().getCommandBuilder().setMaxAcquisitionRevision(0);
-        return Futures.recoverFrom(
-                keyspace.retryWhileDelayed(
-                        callContext, barrier -> keyspace.executeOnce(command, extraFields.setReleaseBarrier(barrier))),
-                FailureCode.FENCED,
-                () -> executeInOrder(command));
+        return createWrite(command).executeCommand(extraFields);
     }
 
     private CompletableFuture<CommandResult> executeInOrder(Command command) {
-        return new OrderedRelease(keyspace, call, callContext, command).executeCommand();
+        return createWrite(command).executeWithTicket();
+    }
+
+    private OrderedWrite createWrite(Command command) {
+        return new OrderedWrite(keyspace, call, callContext, command);
     }
 
     /** Saves the first attempt for the keys of common lock recipes. A wrong guess costs only time. */
