@@ -17,8 +17,10 @@ import java.util.stream.Stream;
  *
  * @param newNodeCount the number of empty nodes to start first
  * @param outdatedNodes the running nodes to restart with this release first
+ * @param forcesNamespaces whether a command is the forced recovery of a namespace
  */
-public record RemedyPlan(int newNodeCount, List<String> outdatedNodes, List<String> commands) {
+public record RemedyPlan(
+        int newNodeCount, List<String> outdatedNodes, boolean forcesNamespaces, List<String> commands) {
     private static final int RECOVERED_REPLICA_COUNT = 3;
     private static final String CONFIRMATION_COMMAND = "viewstamp confirm-restart";
     private static final String REMOVAL_COMMAND = "viewstamp node remove ";
@@ -60,6 +62,7 @@ public record RemedyPlan(int newNodeCount, List<String> outdatedNodes, List<Stri
         return new RemedyPlan(
                 countNewNodes(status, remedied, recoversCatalog || !declarations.isEmpty() || !removals.isEmpty()),
                 forcedNamespaces.isEmpty() ? List.of() : listOutdatedNodes(status, "alive", "draining"),
+                !forcedNamespaces.isEmpty(),
                 List.copyOf(commands));
     }
 
@@ -70,11 +73,12 @@ public record RemedyPlan(int newNodeCount, List<String> outdatedNodes, List<Stri
             steps.add("start " + Html.formatCount(newNodeCount, "new node"));
         }
         if (!outdatedNodes.isEmpty()) {
-            steps.add(
-                    "restart " + String.join(", ", outdatedNodes) + " with this release, one at a time"
-                            + " (a forced recovery from a restarted survivor can need --allow-stale-survivor and --keep-uncommitted)");
+            steps.add("restart " + String.join(", ", outdatedNodes) + " with this release, one at a time");
         }
-        steps.add("run these commands in order");
+        steps.add("run these commands in order"
+                + (forcesNamespaces
+                        ? " (force-recover can ask for --allow-stale-survivor and --keep-uncommitted)"
+                        : ""));
         return String.join(", then ", steps);
     }
 

@@ -358,11 +358,6 @@ public final class NodeInstance {
         }
 
         @Override
-        public void onControlUnanswered(String node) {
-            getControlPlane().onPeerUnanswered(node);
-        }
-
-        @Override
         public void onLinkProbeResponse(String node, long sentNanos) {
             getControlPlane().onLinkProbeResponse(node, sentNanos);
         }

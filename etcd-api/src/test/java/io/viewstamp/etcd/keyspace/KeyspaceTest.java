@@ -168,7 +168,8 @@ class KeyspaceTest {
                 delayedKeyspace,
                 Etcd.ProclaimRequest.newBuilder()
                         .setLeader(Etcd.LeaderKey.newBuilder().setKey(KEY))
-                        .build(), delayedKeyspace::execute);
+                        .build(),
+                delayedKeyspace::execute);
 
         assertThat(response).isNotDone();
         scheduledTasks.getFirst().run();

@@ -37,9 +37,6 @@ public interface ControlPlane {
     /** A connection attempt to {@code node} was refused. A lost control connection is retried at once. */
     void onPeerRefused(String node);
 
-    /** A connection attempt has failed without a refusal or a reply, so the node may be running. */
-    default void onPeerUnanswered(String node) {}
-
     /** The result of {@link DataPlane#sendLinkProbe}. */
     void onLinkProbeResponse(String node, long sentNanos);
 

@@ -39,7 +39,6 @@ final class CallHandler {
     private final GroupSuspensions suspensions;
     private final KeyExporter exporter;
     private final SetAsideReplicas setAsideReplicas;
-    private final ContactHistory contacts;
 
     CallHandler(
             ControlContext context,
@@ -47,9 +46,7 @@ final class CallHandler {
             CatalogAcceptor acceptor,
             GroupStarter starter,
             CatalogHost catalogHost,
-            GroupSuspensions suspensions,
-            ContactHistory contacts) {
-        this.contacts = contacts;
+            GroupSuspensions suspensions) {
         this.suspensions = suspensions;
         this.context = context;
         this.dataPlane = dataPlane;
@@ -161,7 +158,6 @@ final class CallHandler {
         reply.getReplicasBuilderList()
                 .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId()))
                         .setConfirmationOverdue(suspensions.isConfirmationOverdue(replica.getGroupId())));
-        contacts.addTo(reply);
         return reply;
     }
 }

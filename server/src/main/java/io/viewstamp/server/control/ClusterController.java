@@ -54,7 +54,6 @@ public final class ClusterController implements ControlPlane {
     private final CatalogAcceptor acceptor;
     private final CatalogHost catalogHost;
     private final GroupSuspensions suspensions;
-    private final ContactHistory contacts;
     private final CallHandler callHandler;
     private final RequestHandler requestHandler;
     private final ControlContext context;
@@ -81,8 +80,7 @@ public final class ClusterController implements ControlPlane {
                 context, dataPlane, new CatalogClient(context)::confirmGroups, this::reconcileCatalogSoon);
         this.catalogHost = new CatalogHost(context, dataPlane, starter, suspensions);
 
-        this.contacts = new ContactHistory(context);
-        this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost, suspensions, contacts);
+        this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost, suspensions);
         this.requestHandler = new RequestHandler(context, manager, acceptor, starter);
     }
 
@@ -94,7 +92,6 @@ public final class ClusterController implements ControlPlane {
                 records, replicas.stream().map(ReplicaAdapter::toLocalReplica).toList());
         suspensions.start(records, replicas);
         replicas.forEach(catalogHost::onReplicaChanged);
-        replicas.forEach(contacts::onReplicaLoaded);
         new DeadNodeRemover(context, manager, catalogHost).start();
     }
 
@@ -107,19 +104,12 @@ public final class ClusterController implements ControlPlane {
     public void onPeerConnected(String node, String address, long clusterId) {
         manager.onPeerConnected(node, address, clusterId);
         suspensions.onPeerConnected(node);
-        contacts.onPeerConnected(node);
     }
 
     @Override
     public void onPeerRefused(String node) {
-        contacts.onPeerRefused(node);
         manager.onPeerRefused(node);
         rpc.failCalls(node);
-    }
-
-    @Override
-    public void onPeerUnanswered(String node) {
-        contacts.onPeerUnanswered(node);
     }
 
     @Override
@@ -132,7 +122,6 @@ public final class ClusterController implements ControlPlane {
         manager.onReplicaChanged(ReplicaAdapter.toLocalReplica(replica));
         suspensions.onReplicaChanged(replica);
         catalogHost.onReplicaChanged(replica);
-        contacts.onReplicaChanged(replica);
     }
 
     @Override

@@ -25,17 +25,13 @@ final class OutboundHandshake implements ChannelListener {
     private final Consumer<Outcome> callback;
     private final FramedChannel channel;
     private boolean finished;
-    private boolean hasReply;
 
     sealed interface Outcome {}
 
     record Accepted(FramedChannel channel, HelloReply reply) implements Outcome {}
 
-    /**
-     * @param refused the host answered, and the expected node does not run there
-     * @param hasReply a process replied to the handshake
-     */
-    record Failed(boolean refused, boolean hasReply) implements Outcome {}
+    /** @param refused the host answered, and the expected node does not run there */
+    record Failed(boolean refused) implements Outcome {}
 
     private OutboundHandshake(
             Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
@@ -83,7 +79,6 @@ final class OutboundHandshake implements ChannelListener {
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
-        hasReply = true;
         HelloReply reply = HelloReply.parser().parseFrom(buffer, offset, length);
         long clusterId = transport.getClusterId();
         String levelMismatch = transport.findLevelMismatch(reply.getNodeName(), reply.getFeatureLevel());
@@ -144,7 +139,7 @@ final class OutboundHandshake implements ChannelListener {
         if (!finished) {
             LOG.debug("Cannot connect to {} at {}: {}", node, address, detail);
             cancel();
-            callback.accept(new Failed(refused, hasReply));
+            callback.accept(new Failed(refused));
         }
     }
 }

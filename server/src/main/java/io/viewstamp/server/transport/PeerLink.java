@@ -170,7 +170,7 @@ final class PeerLink {
         attempts.removeIf(OutboundHandshake::isFinished);
         switch (outcome) {
             case OutboundHandshake.Accepted(FramedChannel accepted, HelloReply reply) -> onConnected(accepted, reply);
-            case OutboundHandshake.Failed(boolean refused, boolean hasReply) -> {
+            case OutboundHandshake.Failed(boolean refused) -> {
                 queue.clear();
                 // A lost replication message is sent again only after a reconnect, so only control links stop retrying.
                 connectionNeeded = purpose != Purpose.CONTROL;
@@ -179,8 +179,6 @@ final class PeerLink {
                 }
                 if (refused && purpose == Purpose.CONTROL) {
                     transport.getListener().onControlRefused(node);
-                } else if (!hasReply && purpose == Purpose.CONTROL) {
-                    transport.getListener().onControlUnanswered(node);
                 }
             }
         }

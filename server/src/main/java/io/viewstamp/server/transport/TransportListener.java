@@ -15,9 +15,6 @@ public interface TransportListener {
     /** Control loop: no process of {@code node} listens at its address. */
     void onControlRefused(String node);
 
-    /** Control loop: a connection attempt has failed without a refusal or a reply, so the node may be running. */
-    default void onControlUnanswered(String node) {}
-
     /** Control loop. */
     default void onLinkProbeResponse(String node, long sentNanos) {}
 

@@ -37,7 +37,9 @@ final class Ticket {
         ranges = TxnOperations.listDeletions(request.getCommand()).stream()
                 .map(deletion -> KeyRange.of(deletion.getKey(), deletion.getRangeEnd()))
                 .toList();
-        putKeys = TxnOperations.listPuts(request.getCommand()).stream().map(put -> KeyRange.of(put.getKey(), ByteString.EMPTY)).toList();
+        putKeys = TxnOperations.listPuts(request.getCommand()).stream()
+                .map(put -> KeyRange.of(put.getKey(), ByteString.EMPTY))
+                .toList();
         sessionId = request.getCommand().getRevokeSession().getSessionId();
         sizeBytes = request.getSerializedSize() + (1L + ranges.size() + putKeys.size()) * OVERHEAD_BYTES;
     }

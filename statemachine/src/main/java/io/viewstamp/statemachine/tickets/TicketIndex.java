@@ -70,8 +70,8 @@ final class TicketIndex {
             found = findInLists(ticketsBySessionId.values(), filter);
         }
         if (found == null && footprint.listedSessionId != 0) {
-            Predicate<Ticket> deletesListedKey = filter.and(ticket ->
-                    rangeSelector.apply(ticket).stream().anyMatch(range -> keys.hasSessionKeyIn(footprint.listedSessionId, range)));
+            Predicate<Ticket> deletesListedKey = filter.and(ticket -> rangeSelector.apply(ticket).stream()
+                    .anyMatch(range -> keys.hasSessionKeyIn(footprint.listedSessionId, range)));
             found = findInLists(ticketsByKey.values(), deletesListedKey);
             found = found == null ? findFirst(rangeTickets, deletesListedKey) : found;
         }
@@ -84,7 +84,8 @@ final class TicketIndex {
                 ? found
                 : findFirst(
                         rangeTickets,
-                        filter.and(ticket -> rangeSelector.apply(ticket).stream().anyMatch(range::overlapsRange)));
+                        filter.and(
+                                ticket -> rangeSelector.apply(ticket).stream().anyMatch(range::overlapsRange)));
     }
 
     private @Nullable Ticket findByKey(byte[] key, Predicate<Ticket> filter) {

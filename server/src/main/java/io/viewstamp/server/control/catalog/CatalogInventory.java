@@ -17,7 +17,6 @@ import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
-import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterStatusQuery;
 import io.viewstamp.server.control.status.GossipExchange;
@@ -130,29 +129,13 @@ final class CatalogInventory {
 
     /**
      * Returns why {@code group} may have moved to nodes that joined unseen by every survivor, or an empty string. Only the lost catalog
-     * and the group's other members would have known of them.
+     * and the group's other members would have known of them. A member that was seen to stop can have started again unseen.
      */
-    String explainPossibleMove(GroupDescriptor group, ClusterStatusQuery survey) {
-        if (!store.isInherited(group.groupId()) || servedGroupIds.contains(group.groupId())) {
-            return "";
-        }
-        boolean hasWitness = survey.getReplies().values().stream().anyMatch(reply -> isWitness(reply, group));
-        return hasWitness
+    String explainPossibleMove(GroupDescriptor group) {
+        return !store.isInherited(group.groupId()) || servedGroupIds.contains(group.groupId())
                 ? ""
                 : "namespace " + group.namespace() + " may have moved to nodes other than " + context.getNodeNames()
-                        + " before the catalog was lost, because no member has seen the others stop; start any such node";
-    }
-
-    /** Returns true if the node has an active replica, and has not been cut off from a majority, which a move needs. */
-    private static boolean isWitness(SurveyReply reply, GroupDescriptor group) {
-        long silentCount = group.members().stream()
-                .filter(reply.getSilentNodesList()::contains)
-                .count();
-        return 2 * silentCount < group.members().size()
-                && reply.getReplicasList().stream()
-                        .anyMatch(replica -> replica.getGroupId() == group.groupId()
-                                && replica.getOpNumber() > 0
-                                && !replica.getIsInactiveSinceStart());
+                        + " before the catalog was lost; start any such node";
     }
 
     /** Does what is possible now, and fails while anything may be left to do. */

@@ -168,7 +168,7 @@ final class ForcedRecovery {
             GroupDescriptor group, ClusterStatusQuery survey, Optional<Survivor> survivor, RecoveryChoice choice) {
         SurvivingLog log = describePosition(group, survivor);
         RecoveryPreviews.checkChoice(context, choice, log);
-        RecoveryChecks.checkStaleSurvivor(choice, inventory.explainPossibleMove(group, survey));
+        RecoveryChecks.checkStaleSurvivor(choice, inventory.explainPossibleMove(group));
         survivor.ifPresent(found -> {
             RecoveryChecks.checkStaleSurvivor(
                     choice,

@@ -84,23 +84,21 @@ final class SurvivingLogs {
     }
 
     /**
-     * Returns true if a majority of the members is known to have received the whole log of {@code node} in one view, so that a later
-     * view has kept it. The primary of that view counts, since the others have their entries from it.
+     * Returns true if a majority of the members has the whole log of {@code node} from one view, so that a later view has kept it.
+     * An absent primary does not count, because it sends entries before it has stored them.
      */
     static boolean hasReachedMajority(String node, Map<String, ReplicaState> replicasByNode) {
         ReplicaState survivor = Objects.requireNonNull(replicasByNode.get(node));
         List<String> members = survivor.getMembersList();
-        if (survivor.getLacksEpochStart() || members.isEmpty()) {
+        if (survivor.getLacksEpochStart()) {
             return false;
         }
-        String primary = members.get(Math.floorMod(survivor.getLastNormalView(), members.size()));
         long holderCount = members.stream()
                 .filter(member -> {
                     ReplicaState replica = replicasByNode.get(member);
-                    return member.equals(primary)
-                            || (replica != null
-                                    && !replica.getLacksEpochStart()
-                                    && LOG_ORDER.compare(replica, survivor) == 0);
+                    return replica != null
+                            && !replica.getLacksEpochStart()
+                            && LOG_ORDER.compare(replica, survivor) == 0;
                 })
                 .count();
         return 2 * holderCount > members.size();

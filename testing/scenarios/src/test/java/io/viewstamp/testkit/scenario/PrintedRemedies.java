@@ -54,7 +54,7 @@ record PrintedRemedies(LocalCluster cluster) {
             List.of(nodes.split(", ", -1)).forEach(this::upgradeNode);
         }
         for (String command : commands) {
-            // A restarted survivor needs the decisions that the steps announce.
+            // The steps announce the decisions that a forced recovery can need.
             boolean needsDecisions =
                     steps.contains("--allow-stale-survivor") && command.contains("force-recover default");
             String answers = needsDecisions ? " --yes --keep-uncommitted --allow-stale-survivor" : " --yes";

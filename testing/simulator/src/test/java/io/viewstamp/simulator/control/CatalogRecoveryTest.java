@@ -10,7 +10,6 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,7 +126,7 @@ class CatalogRecoveryTest {
         long groupId = moveGroupUnseen(Absence.DOWNTIME, "n3", "n6");
         recoverCatalog();
 
-        attemptRecovery(Requests.forceStaleRecovery("orders"), "n3", "n6");
+        attemptRecovery(Requests.forceRecoveryOfWholeLog("orders"), "n3", "n6");
 
         assertWriteSurvives(groupId);
     }
@@ -154,8 +153,6 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A forced recovery continues from an obsolete member that saw the others stop before it was paused")
     void obsoleteGroupIsNotReplacedAfterItsMembersHaveRestartedDuringAPause() {
         moveGroupUnseen(Absence.PAUSE_DURING_RESTART, "n6", "n7");
         cluster.addNode("n3", List.of("n5"));
@@ -168,7 +165,7 @@ class CatalogRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void memberThatHasSeenTheOthersStopNeedsNoDecision(boolean returnsEmpty) {
+    void memberThatHasSeenTheOthersStopNeedsADecisionToo(boolean returnsEmpty) {
         long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n5"))
                 .getRoute()
                 .getGroupId();
@@ -180,9 +177,12 @@ class CatalogRecoveryTest {
             List.of("n1", "n2").forEach(node -> cluster.addNode(node, List.of("n5")));
         }
         recoverCatalog();
+        assertThat(cluster.runExpectingFailure("n5", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("--allow-stale-survivor");
 
-        long successorId =
-                cluster.run("n5", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long successorId = cluster.run("n5", Requests.forceStaleRecovery("orders"))
+                .getRoute()
+                .getGroupId();
 
         assertThat(cluster.getValues(successorId, "key")).containsExactly("value");
     }
@@ -193,7 +193,7 @@ class CatalogRecoveryTest {
         cluster.addNode("n3", List.of("n5"));
         recoverCatalog();
 
-        attemptRecovery(Requests.forceStaleRecovery("orders"), "n6", "n7");
+        attemptRecovery(Requests.forceRecoveryOfWholeLog("orders"), "n6", "n7");
 
         assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key"))
                 .containsExactly("obsolete");

@@ -163,9 +163,10 @@ class DisasterRecoveryTest {
         assertThat(cluster.getStatus("n1").getCatalog().getRemedy())
                 .isEqualTo("viewstamp namespace force-recover _catalog");
 
-        long newGroupId =
-                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
-        cluster.run("n2", Requests.forceRecovery("default"));
+        long newGroupId = cluster.run("n1", Requests.forceRecoveryOfWholeLog("orders"))
+                .getRoute()
+                .getGroupId();
+        cluster.run("n2", Requests.forceRecoveryOfWholeLog("default"));
 
         assertThat(newGroupId).isGreaterThan(oldGroupId);
         assertThat(cluster.getValues(newGroupId, "key")).containsExactly("value");
@@ -445,7 +446,9 @@ class DisasterRecoveryTest {
         List.of("n1", "n2").forEach(node -> cluster.addNode(node, node + "-successor", List.of("n3")));
         cluster.runForMillis(10_000);
         cluster.run("n3", Requests.forceRecovery("_catalog"));
-        return cluster.run("n3", Requests.forceRecovery("default")).getRoute().getGroupId();
+        return cluster.run("n3", Requests.forceRecoveryOfWholeLog("default"))
+                .getRoute()
+                .getGroupId();
     }
 
     @Test

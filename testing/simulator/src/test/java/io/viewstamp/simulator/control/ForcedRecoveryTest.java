@@ -103,9 +103,9 @@ class ForcedRecoveryTest {
             long groupId = createNamespaceAndKillMajority(cluster);
             List.of("n4", "n5").forEach(node -> cluster.addNode(node, List.of("n3")));
             cluster.runForMillis(10_000);
-            List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+            List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecoveryOfWholeLog(name)));
             List.of("n1", "n2").forEach(node -> cluster.run("n3", Requests.remove(node, false)));
-            cluster.run("n3", Requests.forceRecovery("default"));
+            cluster.run("n3", Requests.forceRecoveryOfWholeLog("default"));
             cluster.getNode("n3").kill();
             cluster.runForMillis(60_000);
 
@@ -390,7 +390,7 @@ class ForcedRecoveryTest {
         cluster.runForMillis(10_000);
         cluster.run("n4", Requests.forceRecovery("_catalog"));
         cluster.run("n4", Requests.remove("n3", false));
-        cluster.run("n4", Requests.forceRecovery("default"));
+        cluster.run("n4", Requests.forceRecoveryOfWholeLog("default"));
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
     }
@@ -517,7 +517,7 @@ class ForcedRecoveryTest {
         cluster.runForMillis(10_000);
         cluster.run("n4", Requests.forceRecovery("_catalog"));
         cluster.run("n4", Requests.remove("n1", false));
-        cluster.run("n4", Requests.forceRecovery("default"));
+        cluster.run("n4", Requests.forceRecoveryOfWholeLog("default"));
         cluster.getNode("n6").kill();
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
         return groupId;
@@ -550,7 +550,7 @@ class ForcedRecoveryTest {
         cluster.run("n3", Requests.forceRecovery("_catalog"));
         cluster.runExpectingFailure("n3", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION);
         List.of("n4", "n5").forEach(node -> cluster.run("n3", Requests.remove(node, false)));
-        cluster.run("n3", Requests.forceRecovery("orders"));
+        cluster.run("n3", Requests.forceRecoveryOfWholeLog("orders"));
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n4", "n5");
     }
@@ -688,8 +688,9 @@ class ForcedRecoveryTest {
 
         cluster.getNode("n3").setReplicaRestartsFailing(false);
         cluster.runForMillis(70_000);
-        long groupId =
-                cluster.run("n4", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long groupId = cluster.run("n4", Requests.forceRecoveryKeepingUncommitted("orders"))
+                .getRoute()
+                .getGroupId();
         assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
     }
 
@@ -784,7 +785,8 @@ class ForcedRecoveryTest {
         List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
         cluster.runForMillis(10_000);
 
-        long newGroupId = cluster.run("n3", Requests.forceRecovery("orders").setTimeoutMillis(100_000))
+        long newGroupId = cluster.run(
+                        "n3", Requests.forceRecoveryOfWholeLog("orders").setTimeoutMillis(100_000))
                 .getRoute()
                 .getGroupId();
 

@@ -56,7 +56,7 @@ class LockReplacementTest {
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).restartEmpty());
         cluster.getNode("n6").start();
         cluster.runForMillis(10_000);
-        AdminRequest.Builder recovery = Requests.forceRecovery("orders");
+        AdminRequest.Builder recovery = Requests.forceRecoveryKeepingUncommitted("orders");
 
         if (isStated) {
             client.assertWait(client.activate(recovery.setLockWait(createStatement(TTL_MILLIS))), TTL_MILLIS);

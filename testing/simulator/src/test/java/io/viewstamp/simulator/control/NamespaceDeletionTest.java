@@ -173,7 +173,7 @@ class NamespaceDeletionTest {
         cluster.getNode("n6").start();
         cluster.runForMillis(10_000);
 
-        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.forceRecoveryKeepingUncommitted("orders"));
 
         assertThat(cluster.await(deletion).getFailure().getMessage()).contains("has cancelled this deletion");
         assertThat(cluster.getStatus("n1", "orders").getServing()).isTrue();

@@ -31,7 +31,7 @@ class QuotaChangeTest {
         cluster.runForMillis(10_000);
         assertThat(cluster.getStatus("n1", "orders").getQuotaBytes()).isEqualTo(1000);
 
-        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.forceRecoveryOfWholeLog("orders"));
 
         NamespaceStatus recovered = cluster.getStatus("n1", "orders");
         assertThat(recovered.getGroupId()).isNotEqualTo(groupId);

@@ -15,7 +15,6 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.server.api.NodeOptions;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +78,7 @@ class RecoveryPreviewTest {
     }
 
     @Test
-    void acknowledgedWriteInTheLogOfABackupNeedsNoDecision() {
+    void acknowledgedWriteInTheLogOfABackupIsNeverDroppedWithoutADecision() {
         createGroup();
         // The write then needs n5.
         cluster.getNode("n6").kill();
@@ -88,16 +87,17 @@ class RecoveryPreviewTest {
         cluster.getNode("n5").start();
         cluster.runForMillis(15_000);
         assertThat(fetchPreview().getUncommitted().getTotalCount()).isPositive();
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("--keep-uncommitted");
 
-        long successorId =
-                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long successorId = cluster.run("n1", Requests.forceRecoveryKeepingUncommitted("orders"))
+                .getRoute()
+                .getGroupId();
 
         assertThat(cluster.getValues(successorId, "created")).containsExactly("acknowledged");
     }
 
     @Test
-    @ExpectedFailure(
-            "A forced recovery applies a failed write that a primary sent to the survivor alone, and crashed before storing")
     void writeThatOnlyABackupHasStoredIsNotApplied() {
         createGroup();
         cluster.getNode("n6").kill();
@@ -158,7 +158,8 @@ class RecoveryPreviewTest {
         List.of("n3", "n4").forEach(node -> cluster.getNode(node).kill());
         cluster.runForMillis(10_000);
 
-        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+        assertThat(cluster.runExpectingFailure(
+                        "n1", Requests.forceRecoveryKeepingUncommitted("orders"), FailureCode.FAILED_PRECONDITION))
                 .contains("needs as many live nodes");
     }
 

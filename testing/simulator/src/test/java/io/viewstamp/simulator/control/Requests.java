@@ -85,6 +85,12 @@ public final class Requests {
                 .setRecoveryChoice(RecoveryChoice.newBuilder().setAllowStaleSurvivor(true));
     }
 
+    /** For a test that knows that the survivor's whole log was acknowledged. */
+    static AdminRequest.Builder forceRecoveryKeepingUncommitted(String namespace) {
+        return forceRecovery(namespace)
+                .setRecoveryChoice(RecoveryChoice.newBuilder().setKeepUncommitted(true));
+    }
+
     /** As {@link #forceStaleRecovery}, for a test that also knows that the survivor's whole log was acknowledged. */
     static AdminRequest.Builder forceRecoveryOfWholeLog(String namespace) {
         AdminRequest.Builder request = forceStaleRecovery(namespace);

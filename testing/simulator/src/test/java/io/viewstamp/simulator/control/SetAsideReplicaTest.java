@@ -100,8 +100,9 @@ class SetAsideReplicaTest {
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
         cluster.getNode("n6").start();
         cluster.runForMillis(10_000);
-        long successorId =
-                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long successorId = cluster.run("n1", Requests.forceRecoveryKeepingUncommitted("orders"))
+                .getRoute()
+                .getGroupId();
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(10_000);
         return successorId;

@@ -145,8 +145,9 @@ class VersionSkewTest {
         assertReplacementsAreRefused("n3", "[n2]");
         cluster.run("n3", Requests.remove("n2", false));
 
-        long successorId =
-                cluster.run("n3", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long successorId = cluster.run("n3", Requests.forceRecoveryKeepingUncommitted("orders"))
+                .getRoute()
+                .getGroupId();
         assertThat(cluster.getValues(successorId, "key")).containsExactly("value");
     }
 
