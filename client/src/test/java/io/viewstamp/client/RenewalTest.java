@@ -10,6 +10,9 @@ import io.viewstamp.client.ScriptedCluster.Node;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.RenewSessionsRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.SessionRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -111,6 +114,37 @@ class RenewalTest extends ScriptedTest {
 
         assertThat(countConnections()).isEqualTo(connectionCount + 1);
         assertThat(cluster.takeFromAllNodes(RENEW_SESSIONS)).hasSize(1 + 60_000 / INTERVAL_MILLIS);
+    }
+
+    @Test
+    void renewalOfAGatewayIsHedgedInTimeForTheShortestLease() {
+        cluster.renewsSessions = false;
+        var unused = namespace
+                .getRaw()
+                .call(Request.newBuilder()
+                        .setRenewSessions(RenewSessionsRequest.newBuilder()
+                                .addSessions(SessionRef.newBuilder().setSessionId(1)))
+                        .build());
+        loop.advanceMillis(249);
+        a.take(RENEW_SESSIONS);
+        assertThat(b.inbox).isEmpty();
+
+        loop.advanceMillis(1);
+
+        b.take(RENEW_SESSIONS);
+    }
+
+    @Test
+    void hedgeGetsItsOwnConnectionIfTheStandbyTransfersBulk() {
+        openSessionWithStandby();
+        c.kill();
+        Exchange stalled = a.take(RENEW_SESSIONS);
+        a.silent = true;
+        new Exchange(stalled.request(), b.links.get(0), loop).reportUploadProgress();
+
+        loop.advanceMillis(HEDGE_MILLIS);
+
+        assertThat(b.take(RENEW_SESSIONS).link()).isNotSameAs(b.links.get(0));
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class RenewalSender {
     /** At a TTL of 2 s, one retransmission causes no hedge, and a hedge has time for two. */
     private static final int HEDGE_TTL_DIVISOR = 8;
+
+    /** A gateway does not know the TTL, so it hedges as for the shortest lease of the etcd API. */
+    private static final long GATEWAY_HEDGE_TTL_NANOS = 2 * SECOND_NANOS;
 
     private static final ExponentialBackoff RETRY_DELAY_NANOS =
             new ExponentialBackoff(20 * MILLISECOND_NANOS, SECOND_NANOS);
@@ -76,6 +80,7 @@ final class RenewalSender {
     private static final class Renewal {
         final Call call;
         final long ttlNanos;
+        final long hedgeDelayNanos;
         final List<RenewalAttempt> openAttempts = new ArrayList<>(2);
 
         @Nullable
@@ -85,11 +90,13 @@ final class RenewalSender {
         long retryNanos;
         boolean isAcknowledged;
 
-        /** A gateway does not know the TTL, and assumes twice the call's timeout. */
+        /** Except for the hedge, a gateway assumes a TTL of twice the call's timeout. */
         Renewal(Call call, long nowNanos) {
             this.call = call;
             this.ttlNanos =
                     call.ttlNanos != 0 ? call.ttlNanos : 2 * Math.min(call.deadlineNanos - nowNanos, 60 * SECOND_NANOS);
+            this.hedgeDelayNanos =
+                    (call.ttlNanos != 0 ? ttlNanos : Math.min(ttlNanos, GATEWAY_HEDGE_TTL_NANOS)) / HEDGE_TTL_DIVISOR;
         }
 
         boolean wasRefusedBy(NodeConnection connection) {
@@ -233,7 +240,7 @@ final class RenewalSender {
 
     /** A hedge gains nothing while the whole group is slow. It does if the attempt waits behind the client's own bytes. */
     private long getLateNanos(RenewalAttempt attempt, long nowNanos) {
-        long earliestNanos = attempt.sentNanos + attempt.renewal.ttlNanos / HEDGE_TTL_DIVISOR;
+        long earliestNanos = attempt.sentNanos + attempt.renewal.hedgeDelayNanos;
         return nowNanos < earliestNanos || attempt.member.connection.hasTransferredBulkSince(attempt.sentNanos)
                 ? earliestNanos
                 : Math.max(earliestNanos, attempt.sentNanos + 2 * roundTripNanos);
@@ -269,15 +276,23 @@ final class RenewalSender {
         NodeConnection busy = first.member.connection;
         Member member = null;
         if (renewal.openAttempts.size() == 1) {
-            member = selector.selectConnectedMember(other -> other.connection == busy
-                            || other.connection.isSuspected()
-                            || stalledConnections.contains(other.connection)
-                            || other.connection.hasTransferredBulkSince(first.sentNanos)
-                    ? MemberSelector.EXCLUDED
-                    : getPenalty(renewal, other, nowNanos));
-            if (member == null && busy.hasTransferredBulkSince(first.sentNanos)) {
+            Predicate<NodeConnection> isAlternative = connection ->
+                    connection != busy && !connection.isSuspected() && !stalledConnections.contains(connection);
+            member = selector.selectConnectedMember(other ->
+                    isAlternative.test(other.connection) && !other.connection.hasTransferredBulkSince(first.sentNanos)
+                            ? getPenalty(renewal, other, nowNanos)
+                            : MemberSelector.EXCLUDED);
+            boolean isBehindBulk = busy.hasTransferredBulkSince(first.sentNanos);
+            if (member == null
+                    && (isBehindBulk
+                            || selector.selectConnectedMember(
+                                            other -> isAlternative.test(other.connection) ? 0 : MemberSelector.EXCLUDED)
+                                    != null)) {
+                // Bulk transfers occupy all connections. Unless they explain the delay, the first node may have failed.
                 return selector.selectRenewalMember(
-                        connection -> !stalledConnections.contains(connection) && !renewal.wasRefusedBy(connection),
+                        connection -> !stalledConnections.contains(connection)
+                                && !renewal.wasRefusedBy(connection)
+                                && (isBehindBulk || !connection.getAddress().equals(busy.getAddress())),
                         nowNanos);
             }
         }
@@ -353,6 +368,6 @@ final class RenewalSender {
         }
         return renewal.refusalCount == 0
                 ? 0
-                : Math.min(RETRY_DELAY_NANOS.getDelay(renewal.refusalCount - 1), renewal.ttlNanos / HEDGE_TTL_DIVISOR);
+                : Math.min(RETRY_DELAY_NANOS.getDelay(renewal.refusalCount - 1), renewal.hedgeDelayNanos);
     }
 }
