@@ -68,6 +68,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [When a failed etcd Lock may withdraw its key](decisions/etcd-key-adoption.md)
 - [Idle etcd watches](decisions/idle-etcd-watches.md)
 - [Release tickets](decisions/release-tickets.md)
+- [Ordering every etcd write](decisions/ordered-etcd-writes.md)
 - Experiment: [The etcd API under etcdctl check perf](experiments/etcd-throughput.md)
 
 ## Replication, storage and recovery

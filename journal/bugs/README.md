@@ -178,6 +178,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Deletions and locks of the etcd API wait behind calls that a full disk delays](etcd-deletions-wait-behind-other-calls.md)
 - [Removing the leases of other keys makes an etcd deletion fail](etcd-detachments-starve-deletion.md)
 - [A late release deletes an etcd lock that an extended transaction has acquired again](etcd-extended-acquisition.md)
+- [etcd keepalives waited for a paused primary](etcd-keepalive-waits-for-paused-primary.md)
+- [An etcd Put that had timed out overwrote a later one](etcd-late-put.md)
 - [A late etcd range deletion removes a lock that was acquired afterwards](etcd-late-range-deletion.md)
 - [A late etcd release deletes a key that was detached from its lease](etcd-late-release-after-lease-removal.md)
 - [A late etcd release deletes a key that a plain Put has overwritten](etcd-late-release-after-plain-put.md)
@@ -287,6 +289,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A backup below feature level 4 misstates its shard sets](shard-sets-in-backups-below-level-four.md)
 - [A sick backup ended its reads again after each suspicion of its primary](sick-backup-ends-reads-repeatedly.md)
 - [`split-heal` missed its limit of 3 s](slow-agreement-after-split.md)
+- [A forced recovery applied a write that only a backup had stored](forced-recovery-applies-unstored-write.md)
 - [A forced recovery used an obsolete member that had seen the others stop](stale-survivor-after-unseen-restart.md)
 - [The write rate debts of idle clients starved the others](write-debts-starve-other-clients.md)
 

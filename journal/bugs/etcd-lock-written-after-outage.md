@@ -11,7 +11,9 @@ Repeating the call did not help. A client timed out on a node that was cut off, 
 **Fix.** A Lock or Campaign writes only after the namespace has served a read (`AvailabilityProbe`), and only if the call is still open then. That read runs during the PING.
 Ending the write at the call's deadline was rejected: the node would not learn of a waiting key that it must withdraw, and a call without a deadline would not be covered.
 
-**What remains.** If the fault begins between that read and the commit of the write, or only writes are delayed, the key can still appear after the failure. etcd too keeps the key of a write in flight.
+**Later fix.** The write is [refused after a later write of its key](../decisions/ordered-etcd-writes.md), so it no longer follows a repetition and its Unlock (`EtcdLateWriteTest.delayedWriteOfAFailedLockDoesNotFollowItsRepetitionAndUnlock`).
+
+**What remains.** The client may do neither. If the fault begins between that read and the commit of the write, or only writes are delayed, the key can still appear after the failure. etcd too keeps the key of a write in flight.
 
 **Test.** `EtcdQueueTest.lockThatFailsDuringAnOutageTakesNoFreeLock`.
 

@@ -8,7 +8,7 @@ With `--yes` it applied a deposed primary's write whose client had been told tha
 **Fix.** It refuses, and names the option with which the operator decides. [The decision](../decisions/forced-recovery.md#refusing-by-default) has the rules and what they leave open.
 
 **Tests.** `CatalogRecoveryTest.obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor`, `RecoveryPreviewTest.writesOfADeposedPrimaryAreNotAppliedWithoutADecision` and
-`SurvivingLogsTest.reportsALongerLogThatCannotBeCompared`. `RecoveryPreviewTest.writeThatOnlyABackupHasStoredIsNotApplied` is expected to fail.
+`SurvivingLogsTest.reportsALongerLogThatCannotBeCompared`. `RecoveryPreviewTest.writeThatOnlyABackupHasStoredIsNotApplied` passes since [an absent primary no longer counts](forced-recovery-applies-unstored-write.md).
 
 **Cost.** `force-recover --yes` and `Admin.forceRecovery` can be refused where they succeeded, above all if the survivor is a restarted primary, or if it has restarted and the catalog is lost too.
 

@@ -5,11 +5,11 @@ acknowledged a write, and were lost with the catalog. `force-recover --yes` succ
 
 **Cause.** One refused connection counted as evidence that a node was stopped, until its next connection.
 
-**Fix.** A stopped node counts as silent once connection attempts have got neither a refusal nor a reply for 3 s. With the handshake's timeout, that is about 8 s after the partition begins.
+**First fix.** A stopped node counted as silent once connection attempts had got neither a refusal nor a reply for 3 s. That missed a survivor that was paused, and a shorter partition.
 
-**Open.** A survivor that is paused makes no attempts, and a shorter partition ends before they fail. Requiring a recent refusal would close both, but was not built: a dead node's pings are shared by the whole
-cluster, and a removed node gets none, so ordinary recoveries would be refused.
+**Fix.** No observation of a survivor is a proof: a member can also restart at another address while its old one refuses connections. So after the loss of the catalog, each recovery of a group that has not served since
+needs `--allow-stale-survivor`. The record of contacts is deleted.
 
-**Tests.** `CatalogRecoveryTest.obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor`. `obsoleteGroupIsNotReplacedAfterItsMembersHaveRestartedDuringAPause` is expected to fail.
+**Tests.** `CatalogRecoveryTest.obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor`, and `obsoleteGroupIsNotReplacedAfterItsMembersHaveRestartedDuringAPause`, which was an expected failure.
 
-**Cost.** After the loss of the catalog, members whose machines were switched off after their processes had stopped need `--allow-stale-survivor` too.
+**Cost.** The commonest disaster, two lost nodes of three, needs that option too. The refusal lists the known nodes, for the operator to compare.

@@ -88,3 +88,9 @@ A group that has served under the new catalog needs no such evidence. Machines t
 The evidence is not a proof: a member that was seen to stop [can start again unseen](../bugs/stale-survivor-after-unseen-restart.md).
 
 **Logs that cannot be compared.** If a checkpoint has replaced the entries to compare, and the other log would win, the recovery needs the same option.
+
+## Without evidence
+
+Both kinds of evidence above let a wrong result through, and are gone. [An absent primary no longer counts](../bugs/forced-recovery-applies-unstored-write.md) as a holder of its entries, and
+[each group of a lost catalog needs the option](../bugs/stale-survivor-after-unseen-restart.md). The objection stands that operators learn to pass it. But the command can then be wrong only after a statement of its operator,
+and the refusal gives the list of nodes or keys to check. Of the simulator's scripted cases, 27 now pass a decision that they did not need before.

@@ -24,7 +24,7 @@ final class UncommittedEntries {
 
     @Option(
             names = "--keep-uncommitted",
-            description = "Apply those entries. Default: only if they have reached a majority; otherwise ask, or with"
+            description = "Apply those entries. Default: only if a reachable majority has them; otherwise ask, or with"
                     + " --yes refuse.")
     boolean isKeepRequested;
 
