@@ -1,4 +1,4 @@
-// Makes one put whose connection breaks after it is applied, and prints the version of its key.
+// Makes one put whose connection breaks after it is applied, and prints how often it was applied.
 const net = require('net');
 const { Etcd3 } = require('etcd3');
 
@@ -17,12 +17,12 @@ proxy.listen(0, '127.0.0.1', async () => {
   const observer = new Etcd3({ hosts: process.argv[2] });
   const writer = new Etcd3({ hosts: `127.0.0.1:${proxy.address().port}`, faultHandling });
   // The first write of a connection needs a PING, which the proxy is about to withhold.
-  await writer.put(`${key}-first`).value('');
+  await writer.put(key).value('');
   links.forEach(link => link.upstream.unpipe());
   const put = writer.put(key).value('value').exec().catch(() => {});
-  while (!(await observer.get(key).exists()));
+  while ((await observer.get(key).string()) !== 'value');
   links.forEach(link => link.downstream.destroy());
   await put;
-  console.log(`version=${(await observer.get(key).exec()).kvs[0].version}`);
+  console.log(`applied_count=${(await observer.get(key).exec()).kvs[0].version - 1}`);
   process.exit(0);
 });

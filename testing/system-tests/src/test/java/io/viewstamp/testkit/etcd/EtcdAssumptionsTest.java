@@ -145,12 +145,12 @@ class EtcdAssumptionsTest extends EtcdClusterTest {
     @Test
     @ExpectedFailure("npm's etcd3 repeats a write after a broken connection, and it applies twice")
     void putOfTheNodeClientAppliesOnceAcrossABrokenConnection() {
-        assertThat(putAcrossABrokenConnection("default")).endsWith("version=1");
+        assertThat(putAcrossABrokenConnection("default")).endsWith("applied_count=1");
     }
 
     @Test
     void putOfTheNodeClientWithoutRetriesAppliesOnceAcrossABrokenConnection() {
-        assertThat(putAcrossABrokenConnection("no-retries")).endsWith("version=1");
+        assertThat(putAcrossABrokenConnection("no-retries")).endsWith("applied_count=1");
     }
 
     /** Returns the program's output. */

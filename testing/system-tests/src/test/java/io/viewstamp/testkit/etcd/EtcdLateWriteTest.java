@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,7 +99,8 @@ class EtcdLateWriteTest extends EtcdClusterTest {
     @Test
     void putsOfKeysThatNoOtherConnectionWritesNeedOnePingInAll() {
         AtomicInteger pingCount = new AtomicInteger();
-        client.put("other", ByteString.EMPTY);
+        // After a view change, the put of an absent key would need a ticket.
+        IntStream.range(0, 20).forEach(index -> keys.put("key" + index, ""));
         try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> pingCount.incrementAndGet() > 0);
                 EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
             for (int index = 0; index < 20; index++) {
