@@ -16,9 +16,11 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [After failed first joins, two processes replace each other](failed-first-joins-replace-both-processes.md)
 - [After a failed join, a predecessor displaced its successor](failed-join-makes-next-join-first.md)
 - [`isHandoff()` was true after the shard had moved](handoff-reported-after-move.md)
+- [Three nearly idle shards crowded all others onto one worker](idle-shards-crowd-one-worker.md)
 - [One join replaced a set whose sessions had expired](join-replaces-shard-set.md)
 - [Every new node warned that it had the wrong seeds](join-warns-about-seeds.md)
 - [No standby was rebuilt while workers kept joining](joins-stop-standbys.md)
+- [Load averages that restarted with each grant overloaded a new worker](load-ramp-overloads-new-worker.md)
 - [A loss waited for a thread of the executor](loss-waits-for-executor.md)
 - [With `--max-shards`, ownerless shards waited for the preparations of others](maximum-blocks-ownerless-shards.md)
 - [Empty nodes joined a cluster that was not among their seeds](new-cluster-joins-old-one.md)
@@ -26,6 +28,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A pause of `shards join` moved a shard that its command still ran](pause-at-release.md)
 - [The pending first join of a replaced process displaces its successor](pending-first-join-displaces-successor.md)
 - [An absent worker lost its pins and drain during a restart of all others](pins-dropped-without-members.md)
+- [Four faults that the planner's final state did not show](planner-invariants-after-each-step.md)
 - [A predecessor displaced its successor](predecessor-displaces-successor.md)
 - [Two processes replaced each other in different sets](predecessor-wins-second-set.md)
 - [The next session's preparation delayed a release, and the last one's discard followed an acquisition](preparation-delays-release.md)
@@ -53,6 +56,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A node that had not joined answered the client's check for 0.1.0](unjoined-node-answers-level-check.md)
 - [An empty node confirmed commands for nodes and the balancer](unjoined-node-confirms-commands.md)
 - [Resizes of unlisted shard sets bypass the write admission](unlisted-set-resize-bypasses-admission.md)
+- [Loads that all dropped to 0 unbalanced a set](zero-loads-unbalance-set.md)
 
 ## Supervised commands
 

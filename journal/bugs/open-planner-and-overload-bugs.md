@@ -7,9 +7,6 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 
 | Bug | Cause | Test |
 |---|---|---|
-| Loads that all drop to 0 unbalance a set | The averages reach 0 at different times, and `ShardLoads` keeps the ratios of the last remainders. | `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing` |
-| A few nearly idle shards crowd all others onto one worker | Loads are relative to the present mean, so `LoadShares` counts each active shard as oversized. | `LoadChangeTest.shardsWithoutLoadStayBesideThreeNearlyIdleOnes` |
-| Load averages that restart at each grant overload a new worker | In `ShardLoads`, a new owner's first reports replace the known average. | `LoadChangeTest.averageThatRestartsWithEachGrantDoesNotOverloadANewWorker` |
 | A worker started during a catalog outage can block its successor | Only the namespace of the successor's first join can order a process without a number. | `TakeoverAfterCatalogOutageTest.successorReplacesAProcessThatStartedDuringTheOutage` |
 | After a trial import, `import --keep-leases` still refuses leases | [The name inherits the trial's wait.](import-after-trial-refuses-leases.md) | `ImportTest.importWithKeptLeasesGrantsLeasesAfterATrial` |
 | The balancer can undo `namespace move _catalog` | [The command records no chosen nodes.](balancer-undoes-catalog-move.md) | `MoveCommandTest.moveOfTheCatalogRecordsItsNodes` |

@@ -7,7 +7,9 @@
 **Cause.** A standby took an ownerless shard only from an assignee whose preparation was running. That was a wrong test for "the assignee is not ready", and [took reserved shards](restart-loses-shards-to-standbys.md) too.
 
 **Fix.** One rule replaces it. When a shard loses its owner, a prepared standby precedes an unprepared assignee, unless the shard is pinned, reserved or already released for that assignee.
-The assignee becomes a former worker, so its handoff continues from the standby. Balancing counts the shard for it meanwhile, or it would get a second one.
+The assignee becomes a former worker, so its handoff continues from the standby. Balancing waits for that grant, or the assignee would get other shards.
+
+**What failed.** Counting the shard's load for the assignee instead of waiting did not reserve its capacity, so a worker with a maximum got other shards.
 
 **Cost.** Such a shard is granted twice, both times prepared.
 

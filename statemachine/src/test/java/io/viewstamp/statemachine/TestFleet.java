@@ -43,6 +43,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -76,6 +77,9 @@ public final class TestFleet {
 
     /** Gives the sessions of later members the secret that {@link Member#reportExit} needs. */
     public boolean hasAgent;
+
+    /** Gets each new grant, while {@link Member#isPrepared} still has its former result. */
+    public ObjIntConsumer<Member> grantListener = (_, _) -> {};
 
     private final Map<Integer, Member> owners = new TreeMap<>();
     private final ArrayDeque<Runnable> reactions = new ArrayDeque<>();
@@ -183,6 +187,7 @@ public final class TestFleet {
                         .as("the other owner of shard %d", shard)
                         .isNull();
                 grantCount++;
+                grantListener.accept(this, shard);
                 unpreparedGrantCount += isPrepared(shard) ? 0 : 1;
                 grantTimesMillis.add(group.nowMillis);
                 reactions.add(() -> {

@@ -157,7 +157,8 @@ final class DecisionWriter {
             if (shard == null) {
                 return standbys.getNextDueMillis();
             }
-            if (shard.isSettled()) {
+            // The view that follows a pending decision makes the shard due again.
+            if (shard.isSettled() && shard.pendingDecision == null) {
                 addDecision(shard, Step.NONE, standbys.selectStandbys(shard, nowMillis), decisions);
             }
         }

@@ -23,11 +23,17 @@ final class LimitedHandoffs {
     /** For a set without a maximum, in which no call changes it. */
     static final LimitedHandoffs EMPTY = new LimitedHandoffs();
 
-    /** {@code receiver} is null while {@code shard} has no assignee. */
+    /**
+     * A shard that is not assigned to the worker of its owner.
+     *
+     * @param receiver null while {@code shard} has no assignee
+     * @param isOwnedByMember false if a predecessor owns the shard, which takes none of the member's capacity
+     */
     record Handoff(
             PlannedShard shard,
             PlannedWorker owner,
-            @Nullable PlannedWorker receiver) {
+            @Nullable PlannedWorker receiver,
+            boolean isOwnedByMember) {
         private boolean isCancellable() {
             return receiver != null && !shard.isFixed() && owner.canKeep(shard);
         }
@@ -55,7 +61,7 @@ final class LimitedHandoffs {
                 && !owner.equals(receiver)
                 && !shard.view.isOwnerLeaving()
                 && (owner.hasMaximum() || (receiver != null && receiver.hasMaximum()))) {
-            Handoff handoff = new Handoff(shard, owner, receiver);
+            Handoff handoff = new Handoff(shard, owner, receiver, shard.view.ownerId() == owner.view.memberId());
             handoffsByIndex.put(shard.index, handoff);
             countHandoff(handoff, 1);
             recordOvercommitment(owner);
@@ -67,7 +73,7 @@ final class LimitedHandoffs {
 
     private void countHandoff(Handoff handoff, int increment) {
         WorkerOrder.invalidate(handoff.owner());
-        handoff.owner().outgoingCount += increment;
+        handoff.owner().outgoingCount += handoff.isOwnedByMember() ? increment : 0;
         updateIndex(handoffsByOwner, handoff.owner(), handoff, increment);
         if (handoff.receiver() != null) {
             updateIndex(handoffsByReceiver, handoff.receiver(), handoff, increment);
@@ -145,8 +151,9 @@ final class LimitedHandoffs {
                 freeCount[0] -= ownerId == 0 || ownerId == memberId ? 1 : 0;
             });
             List<PlannedShard> servedShards = requireNonNull(handoffsByOwner.get(worker)).stream()
+                    .filter(Handoff::isOwnedByMember)
                     .map(Handoff::shard)
-                    .filter(shard -> shard.isServed() && shard.view.ownerId() == memberId)
+                    .filter(PlannedShard::isServed)
                     .sorted(Comparator.comparing(shard -> shard.view.isPrepared(shard.getAssigneeId())))
                     .toList();
             // The prepared shards are last.

@@ -9,6 +9,8 @@ import java.util.Arrays;
 final class LoadAverages {
     private static final int WINDOW_MILLIS = 15_000;
 
+    static final int MEMORY_MILLIS = 2 * WINDOW_MILLIS;
+
     /** By shard index; NaN without a report. */
     private float[] averages = new float[0];
 
@@ -32,7 +34,7 @@ final class LoadAverages {
         }
         int elapsedMillis = (int) nowMillis - reportTimesMillis[index];
         reportTimesMillis[index] = (int) nowMillis;
-        if (Float.isNaN(averages[index]) || elapsedMillis >= 2 * WINDOW_MILLIS) {
+        if (Float.isNaN(averages[index]) || elapsedMillis >= MEMORY_MILLIS) {
             averages[index] = load;
             startWindow(index);
             return;

@@ -75,8 +75,9 @@ final class LoadBalancer {
      * Selects the workers for the following calls of {@link #tryFinishMoves}.
      *
      * @param isInitial the set has been balanced by counts so far, so an imbalance is not a passing one
+     * @param areLoadsFrozen only a new worker is a reason for moves
      */
-    void reviewWorkers(LoadShares newShares, boolean isInitial, long nowMillis) {
+    void reviewWorkers(LoadShares newShares, boolean isInitial, boolean areLoadsFrozen, long nowMillis) {
         shares = newShares;
         int formerLength = moveTimesMillis.length;
         if (formerLength < placement.shards.size()) {
@@ -85,8 +86,9 @@ final class LoadBalancer {
         }
         List<PlannedWorker> dueWorkers = new ArrayList<>();
         for (PlannedWorker worker : newShares.workers) {
-            boolean isUrgent = isInitial || getRatio(worker) < IDLE_RATIO;
-            if (worker.imbalanceTimer.tryStartAttempt(findImbalance(worker), isUrgent, nowMillis)) {
+            boolean isUrgent = isInitial || isNearlyEmpty(worker);
+            Imbalance imbalance = areLoadsFrozen && !isUrgent ? Imbalance.NONE : findImbalance(worker);
+            if (worker.imbalanceTimer.tryStartAttempt(imbalance, isUrgent, nowMillis)) {
                 dueWorkers.add(worker);
             }
         }
@@ -101,6 +103,11 @@ final class LoadBalancer {
             }
         }
         largestWorkers = overloadedWorkers.isEmpty() ? List.of() : listLargestWorkers(newShares);
+    }
+
+    /** The loads alone would also select a worker whose reports are merely the first to fall, or the last to rise. */
+    private boolean isNearlyEmpty(PlannedWorker worker) {
+        return getRatio(worker) < IDLE_RATIO && placement.computeCountRatio(worker, 0) < IDLE_RATIO;
     }
 
     private List<PlannedWorker> listLargestWorkers(LoadShares newShares) {

@@ -79,7 +79,7 @@ final class LoadPlanner {
             shares = nowMillis - sharesMillis <= MAX_SHARES_AGE_MILLIS ? shares : new LoadShares(placement);
             boolean isInitial = nowMillis >= initialReviewMillis;
             initialReviewMillis = isInitial ? SetPlanner.NEVER : initialReviewMillis;
-            balancer.reviewWorkers(shares, isInitial, nowMillis);
+            balancer.reviewWorkers(shares, isInitial, reports.areLoadsFrozen(), nowMillis);
             isReviewDue = false;
         }
         return balancer.tryFinishMoves(maxMoveCount, nowMillis);

@@ -10,6 +10,7 @@ final class MovableShards {
     private static final int INDEX_BITS = 16;
 
     private final Placement placement;
+    private final PlannedWorker worker;
 
     /** Each is a shard's load, followed by its index. */
     private final LongArrayList keys = new LongArrayList();
@@ -18,6 +19,7 @@ final class MovableShards {
 
     MovableShards(Placement placement, PlannedWorker worker, Predicate<PlannedShard> isMovable) {
         this.placement = placement;
+        this.worker = worker;
         worker.shards.forEachIndex(index -> {
             PlannedShard shard = placement.shards.get(index);
             if (isMovable.test(shard)) {
@@ -65,7 +67,13 @@ final class MovableShards {
     }
 
     private @Nullable PlannedShard findAccepted(int firstPosition, int increment, PlannedWorker receiver) {
-        for (int position = firstPosition; position >= 0 && position < keys.size(); position += increment) {
+        // Moving an idle shard relieves nobody, so it must even out the counts.
+        boolean evensCounts =
+                placement.computeCountRatio(worker, -0.5) > 1 && placement.computeCountRatio(receiver, 0.5) < 1;
+        int minPosition = evensCounts ? 0 : countShardsUpTo(PlannedShard.MIN_LOAD);
+        for (int position = increment > 0 ? Math.max(firstPosition, minPosition) : firstPosition;
+                position >= minPosition && position < keys.size();
+                position += increment) {
             if (receiver.accepts(getShard(position))) {
                 return getShard(position);
             }

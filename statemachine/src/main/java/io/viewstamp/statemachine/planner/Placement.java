@@ -117,6 +117,11 @@ final class Placement {
         return (double) load * totalWeight < maxRatio * totalLoad * worker.getWeight();
     }
 
+    /** Returns the shard count of {@code worker}, with {@code addedCount} more, divided by its part of the set's count. */
+    double computeCountRatio(PlannedWorker worker, double addedCount) {
+        return (worker.shards.getCount() + addedCount) * totalWeight / ((double) shardCount * worker.getWeight());
+    }
+
     void setView(PlannedWorker worker, WorkerView view) {
         totalWeight += getSharedWeight(view) - getSharedWeight(worker.view);
         if (view.capacity().acceptedShardCount() == worker.getIndexLimit()) {
@@ -218,15 +223,6 @@ final class Placement {
         handoffs.updateShard(shard, findOwner(shard));
         if (shard.isFixed()) {
             setMoveSource(shard, findWorker(shard.view.request().moveSourceId()));
-        } else if (shard.isReadyForGrant()) {
-            // The shard returns to that worker after the grant, so balancing must not give it another one.
-            setMoveSource(
-                    shard,
-                    formerWorkerIds.stream()
-                            .map(this::getWorker)
-                            .filter(worker -> worker.isAtLeast(Availability.AVAILABLE))
-                            .findFirst()
-                            .orElse(null));
         }
         boolean isFree = assignee == null && shard.index < shardCount;
         freeIndexes.set(shard.index, isFree && !shard.view.hasFailed());

@@ -6,7 +6,9 @@ import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.Worker.Availability;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ final class PlacementRules {
 
     /** The ownerless shards that a prepared standby gets before an unprepared assignee. */
     private final BitSet failoverIndexes = new BitSet(0);
+
+    /** The shards with a former worker whose assignee has prepared them, and that wait for their release or grant. */
+    private final BitSet takeoverIndexes = new BitSet(0);
 
     PlacementRules(Placement placement) {
         this.placement = placement;
@@ -62,6 +67,20 @@ final class PlacementRules {
         }
         returnToOwner(shard);
         moveToStandby(shard);
+        takeoverIndexes.set(
+                shard.index,
+                !shard.formerWorkerIds.isEmpty()
+                        && !shard.isReleasing()
+                        && shard.view.isPrepared(shard.getAssigneeId()));
+    }
+
+    /**
+     * Returns true while standbys take over shards. Balancing cannot move those yet, and would move the standbys' own shards
+     * instead, or give other shards to a worker to which these are about to return.
+     */
+    boolean areStandbysTakingOver() {
+        int index = takeoverIndexes.nextSetBit(0);
+        return index >= 0 && index < placement.getShardCount();
     }
 
     /**
@@ -76,13 +95,21 @@ final class PlacementRules {
                 .intStream()
                 .sorted()
                 .mapToObj(placement.shards::get)
-                .filter(shard -> !worker.equals(shard.moveSource))
                 .sorted(Comparator.comparingInt(shard -> shard.formerWorkerIds.indexOf(worker.getId())))
                 .toList();
         long load = worker.getLoad();
+        Map<PlannedWorker, Long> donorLoads = new HashMap<>();
         for (PlannedShard shard : shards) {
-            if (placement.isBelowShare(worker, load)) {
+            PlannedWorker donor = shard.assignee;
+            // The nominal share is too small if other workers are limited, so a return that is no less even counts too.
+            boolean isEven = donor == null
+                    ? placement.order.findOtherReceiver(shard.index, worker) == null
+                    : (2.0 * load + shard.load) / worker.getWeight()
+                            <= (2.0 * donorLoads.computeIfAbsent(donor, PlannedWorker::getLoad) - shard.load)
+                                    / donor.getWeight();
+            if (isEven || placement.isBelowShare(worker, load)) {
                 load += shard.load;
+                donorLoads.computeIfPresent(donor, (_, donorLoad) -> donorLoad - shard.load);
             } else {
                 placement.removeFormerWorker(shard, worker.getId());
             }
@@ -91,7 +118,9 @@ final class PlacementRules {
 
     void enforceMaximum(PlannedWorker worker) {
         while (worker.shards.getCount() > worker.getMaxShards()) {
-            placement.assign(placement.shards.get(worker.shards.findFirstIndex()), null);
+            PlannedShard shard = placement.shards.get(worker.shards.findFirstIndex());
+            placement.assign(shard, null);
+            moveToStandby(shard);
         }
     }
 

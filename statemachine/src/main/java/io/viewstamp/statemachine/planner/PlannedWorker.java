@@ -30,10 +30,10 @@ final class PlannedWorker {
     /** The sum of the loads of {@link #shards}. */
     long assignedLoad;
 
-    /** The load that an operator or a failover has moved away, minus that moved here. Balancing does not compensate for it. */
+    /** The load that an operator has moved away, minus that moved here. Balancing does not compensate for it. */
     long moveOffset;
 
-    /** Set by {@link LimitedHandoffs}: the shards that the worker owns and that are not assigned to it. */
+    /** Set by {@link LimitedHandoffs}: the shards that its member owns and that are not assigned to it. */
     int outgoingCount;
 
     final ImbalanceTimer imbalanceTimer = new ImbalanceTimer();

@@ -160,6 +160,9 @@ final class SetPlanner {
             formerTarget.targetedIndexes.forEach(unreviewedIndexes::set);
         }
         placement.setView(shard, view);
+        if (view.ownerId() != 0 && view.token() != formerView.token() && !formerView.equals(ShardView.UNASSIGNED)) {
+            loads.reports.recordGrant(index, nowMillis);
+        }
         if (view.isDeclined() && !formerView.isDeclined()) {
             placement.recordDecline(shard, nowMillis);
         }
@@ -284,7 +287,7 @@ final class SetPlanner {
             return nextMoveMillis;
         }
         int maxMoveCount = writer.limit.getBalancingCount();
-        if (maxMoveCount == 0) {
+        if (maxMoveCount == 0 || rules.areStandbysTakingOver()) {
             return waitEndMillis;
         }
         boolean areLoadsBalanced = loads.tryFinishMoves(maxMoveCount, nowMillis);

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.planner;
 
 import io.viewstamp.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Smooths the reported loads of one set, and copies them into its {@link Placement} in periodic sweeps. A report only
@@ -26,16 +27,29 @@ final class ShardLoads {
     /** A smaller relative change of a load is not worth ranking its worker again. */
     private static final double MIN_RELATIVE_CHANGE = 0.015;
 
+    /** The mean is falling if it is below this part of its recent maximum. */
+    private static final double FALLING_MEAN_RATIO = 0.9;
+
+    /** The time in which that maximum decays by a factor of e. */
+    private static final double PEAK_DECAY_MILLIS = 120_000;
+
     private static final int NO_SWEEP = -1;
 
     private final Placement placement;
 
     private LoadAverages averages = new LoadAverages();
+    private @Nullable LoadRamps ramps;
     private long lastReportMillis;
     private long coverageCheckMillis;
     private int checkedReportCount;
     private boolean isComplete;
     private double meanLoad;
+    private double peakMeanLoad;
+    private long peakMillis;
+
+    /** {@link SetPlanner#NEVER} unless {@link #areLoadsFrozen}. */
+    private long freezeEndMillis = SetPlanner.NEVER;
+
     private int sweepIndex = NO_SWEEP;
     private long nextSweepMillis = SetPlanner.NEVER;
 
@@ -54,8 +68,24 @@ final class ShardLoads {
     }
 
     void recordLoad(int index, float load, int shardCount, long nowMillis) {
-        averages.addLoad(index, load, shardCount, nowMillis);
+        float correctedLoad = ramps == null ? load : ramps.correctLoad(index, load, getSmoothedLoad(index), nowMillis);
+        averages.addLoad(index, correctedLoad, shardCount, nowMillis);
         lastReportMillis = nowMillis;
+    }
+
+    void recordGrant(int index, long nowMillis) {
+        if (getSmoothedLoad(index) > 0) {
+            ramps = ramps == null ? new LoadRamps() : ramps;
+            ramps.startRamp(index, nowMillis);
+        }
+    }
+
+    /**
+     * Returns true while the placement keeps earlier loads: from a fall of the mean until the averages have followed it, and
+     * while it is 0. Each average follows its own reports, so their ratios are arbitrary until then.
+     */
+    boolean areLoadsFrozen() {
+        return freezeEndMillis != SetPlanner.NEVER;
     }
 
     /** Returns the smoothed load in the workers' unit, or NaN. */
@@ -105,6 +135,7 @@ final class ShardLoads {
         if (nowMillis - lastReportMillis > SET_TIMEOUT_MILLIS) {
             placement.hasLoads = false;
             averages = new LoadAverages();
+            ramps = null;
         }
         averages.removeLoads(placement.getShardCount(), nowMillis - SHARD_TIMEOUT_MILLIS);
         double totalLoad = 0;
@@ -119,6 +150,18 @@ final class ShardLoads {
         meanLoad = reportedCount == 0 ? 0 : totalLoad / reportedCount;
         if (!isComplete && reportedCount > 0) {
             checkCoverage(reportedCount, nowMillis);
+        }
+        updateFreeze(isComplete && reportedCount > 0, nowMillis);
+    }
+
+    private void updateFreeze(boolean isMeanKnown, long nowMillis) {
+        double peakLoad = peakMeanLoad * Math.exp(Math.min(0, peakMillis - nowMillis) / PEAK_DECAY_MILLIS);
+        if (isMeanKnown && (areLoadsFrozen() ? meanLoad == 0 : meanLoad < FALLING_MEAN_RATIO * peakLoad)) {
+            freezeEndMillis = nowMillis + LoadAverages.MEMORY_MILLIS;
+        } else if (!isMeanKnown || (areLoadsFrozen() ? nowMillis >= freezeEndMillis : meanLoad >= peakLoad)) {
+            freezeEndMillis = SetPlanner.NEVER;
+            peakMeanLoad = isMeanKnown ? meanLoad : 0;
+            peakMillis = nowMillis;
         }
     }
 
@@ -137,9 +180,10 @@ final class ShardLoads {
         int load;
         if (Float.isNaN(smoothedLoad)) {
             load = PlannedShard.MEAN_LOAD;
+        } else if (meanLoad == 0 || areLoadsFrozen()) {
+            return false;
         } else {
-            // While all loads are 0, the earlier ones stay, so an idle period moves nothing.
-            double relativeLoad = meanLoad == 0 ? shard.load : smoothedLoad / meanLoad * PlannedShard.MEAN_LOAD;
+            double relativeLoad = smoothedLoad / meanLoad * PlannedShard.MEAN_LOAD;
             if (Math.abs(relativeLoad - shard.load) < MIN_RELATIVE_CHANGE * shard.load) {
                 return false;
             }

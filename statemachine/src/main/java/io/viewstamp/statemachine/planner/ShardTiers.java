@@ -33,13 +33,19 @@ final class ShardTiers {
         int kind;
         if (shard.isFixed()) {
             kind = shard.view.request().isPinned() ? PINNED : MOVED;
-        } else if (isDeclined || (!shard.isSettled() && shard.view.isPrepared(shard.getAssigneeId()))) {
-            // Another receiver may have declined the shard, or would need a warm-up while the shard has no owner.
+        } else if (isDeclined || needsPreparedReceiver(shard)) {
             kind = RETAINED;
         } else {
             kind = shard.getTargetId() != 0 || !shard.formerWorkerIds.isEmpty() ? BORROWED : OWN;
         }
         return kind + (shard.isSettled() ? 1 : 0);
+    }
+
+    /** Returns true if another receiver would need a warm-up that the assignee or a standby does not. */
+    private static boolean needsPreparedReceiver(PlannedShard shard) {
+        return shard.view.ownerId() == 0
+                ? shard.view.hasCompletePreparation()
+                : !shard.isSettled() && shard.view.isPrepared(shard.getAssigneeId());
     }
 
     static boolean isFixedTier(int tier) {

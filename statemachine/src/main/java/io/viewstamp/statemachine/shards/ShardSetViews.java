@@ -91,6 +91,10 @@ public final class ShardSetViews {
             return handoff != null && handoff.preparingIds.contains(workerId);
         }
 
+        public boolean hasCompletePreparation() {
+            return handoff != null && handoff.preparedBits != 0;
+        }
+
         public boolean isPrepared(long workerId) {
             if (handoff == null) {
                 return false;

@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleBiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Changes of the reported loads that justify no move. See journal/bugs/open-planner-and-overload-bugs.md. */
+/** Changes of the reported loads that justify no move. */
 class LoadChangeTest {
     private static final int SHARD_COUNT = 120;
     private static final double FULL_LOAD = 100;
@@ -40,16 +41,45 @@ class LoadChangeTest {
     }
 
     @Test
-    @ExpectedFailure("The averages reach 0 at different times, and the ratios of the last remainders stay")
     void equalLoadsThatAllDropToZeroMoveNothing() {
         fleet.start(4);
         runReports(20_000, (_, _) -> FULL_LOAD);
 
         assertThat(runReports(100_000, (_, _) -> 0)).as("moves").isZero();
+        assertThat(runReports(100_000, (_, _) -> FULL_LOAD))
+                .as("moves after the idle period")
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void newWorkerOfAnIdleSetGetsItsShare(int activeShardCount) {
+        List<Member> members = fleet.start(4);
+        List<Integer> activeShards = members.stream()
+                .limit(activeShardCount)
+                .map(member -> member.getShards().getFirst())
+                .toList();
+        ToDoubleBiFunction<Member, Integer> idleLoads = (_, shard) -> activeShards.indexOf(shard) + 1;
+        runReports(20_000, (_, _) -> FULL_LOAD);
+        runReports(100_000, idleLoads);
+
+        fleet.join(fleet.createJoin("added"));
+        runReports(60_000, idleLoads);
+        assertThat(fleet.getLoads()).allMatch(count -> count >= 0.75 * SHARD_COUNT / 5 && count <= SHARD_COUNT / 4);
     }
 
     @Test
-    @ExpectedFailure("Loads are relative to the present mean, so each nearly idle shard gets a worker to itself")
+    void shiftIsBalancedAfterTheMeanHasFallen() {
+        List<Integer> heavyShards = fleet.start(4).getFirst().getShards();
+        runReports(20_000, (_, _) -> FULL_LOAD);
+        loaded.loads = shard -> heavyShards.contains(shard) ? 2 : 1;
+
+        runReports(60_000, (_, shard) -> loaded.loads.applyAsDouble(shard));
+
+        assertThat(loaded.computeMaxRatio(loaded.loads)).isLessThan(1.1);
+    }
+
+    @Test
     void shardsWithoutLoadStayBesideThreeNearlyIdleOnes() {
         List<Integer> activeShards = fleet.start(4).stream()
                 .limit(3)
@@ -63,7 +93,6 @@ class LoadChangeTest {
     }
 
     @Test
-    @ExpectedFailure("A new owner's first reports replace the known average of a shard")
     void averageThatRestartsWithEachGrantDoesNotOverloadANewWorker() {
         fleet.start(3);
         runReports(20_000, (_, _) -> FULL_LOAD);

@@ -62,7 +62,7 @@ final class LoadedFleet {
         return fleet.grantCount - initialCount;
     }
 
-    private void reportLoads(Member member) {
+    void reportLoads(Member member) {
         member.getShards().stream()
                 .filter(shard -> !Double.isNaN(loads.applyAsDouble(shard)))
                 .gather(Gatherers.windowFixed(Limits.MAX_LOADS_PER_RENEWAL))

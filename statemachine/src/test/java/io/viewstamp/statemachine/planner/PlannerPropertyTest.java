@@ -52,7 +52,8 @@ class PlannerPropertyTest {
     private boolean usesPreparations;
 
     private static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("viewstamp.seedCount", 60));
+        int firstSeed = Integer.getInteger("viewstamp.firstSeed", 0);
+        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("viewstamp.seedCount", 60));
     }
 
     @ParameterizedTest
@@ -84,6 +85,18 @@ class PlannerPropertyTest {
         group.changeView(true, 0);
         runWithoutFaults();
         assertThat(readInfo().getShardsList()).as("after a view change").isEqualTo(info.getShardsList());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void invariantsHoldAfterEachStep(int seed) throws IOException {
+        RandomFleet randomFleet = new RandomFleet(seed);
+        for (int step = 0; step < 150; step++) {
+            randomFleet.runRandomStep();
+        }
+        randomFleet.endFaults();
+        randomFleet.runUntilSettled();
+        randomFleet.restartWorker();
     }
 
     @ParameterizedTest
