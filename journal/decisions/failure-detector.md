@@ -17,7 +17,7 @@ and a sender that slows down first would be suspected.
 
 The timeout is max(400 ms, interval + 1.5 × the recent peak delay). The peak covers the peer's heartbeats and this node's
 own timer, and halves every 30 s. A phi-accrual estimate from mean and variance was rejected because pauses are rare
-outliers. Delays above 1 s are outages and are not learned. A sync is reported as stalled after 2 s, an event loop after 1 s.
+outliers. Delays above 650 ms [are outages](../bugs/earlier-pause-delays-failover.md) and are not learned. A sync is reported as stalled after 2 s, an event loop after 1 s.
 
 **Measured** on a simulated clock (`FailureDetectorTest`): a paused primary fails after 290-410 ms; ten minutes of random
 pauses up to 280 ms on ten nodes cause no suspicion; neither do pauses that grow gradually to 600 ms.

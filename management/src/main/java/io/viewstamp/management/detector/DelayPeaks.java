@@ -7,10 +7,13 @@ import io.viewstamp.timing.DecayingPeak;
 
 /** The largest delays of one node. */
 final class DelayPeaks {
-    /** A longer delay was an outage. Learning from it would slow the detection of the next outage. */
-    private static final long MAX_SAMPLE_NANOS = SECONDS.toNanos(1);
+    /**
+     * No learned deadline allows a longer delay: a renewal has 1.13 s at a TTL of 2 s, which must also cover the view change.
+     * Such a delay was an outage, and learning from it would only slow the detection of the next one.
+     */
+    static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(650);
 
-    /** A probe waits twice this long at most. A renewal has 1.13 s at a TTL of 2 s, which must also cover the view change. */
+    /** A probe waits twice as long as the suspect's own delays, and at most {@link #MAX_DELAY_NANOS}. */
     private static final long MAX_TOLERABLE_NANOS = MILLISECONDS.toNanos(350);
 
     private final DecayingPeak tolerablePeak = new DecayingPeak(SECONDS.toNanos(4));
@@ -18,7 +21,7 @@ final class DelayPeaks {
     private final DecayingPeak currentPeak = new DecayingPeak(SECONDS.toNanos(4));
 
     void addSample(long delayNanos, long nowNanos) {
-        if (delayNanos <= MAX_SAMPLE_NANOS) {
+        if (delayNanos <= MAX_DELAY_NANOS) {
             longTermPeak.addSample(delayNanos, nowNanos);
             currentPeak.addSample(delayNanos, nowNanos);
         }

@@ -447,7 +447,8 @@ public final class FailureDetector {
         long suspectNanos = suspect.delay.getTolerableNanos(nowNanos) - ownDelay.getCurrentNanos(nowNanos);
         long minNanos =
                 suspect.saturatedUntilNanos - nowNanos > 0 ? TICKS_PER_FAILURE_TIMEOUT * tickNanos : minStallNanos;
-        return Math.max(minNanos, STALL_TO_DELAY_RATIO * Math.max(typicalNanos, suspectNanos));
+        long learnedNanos = STALL_TO_DELAY_RATIO * Math.max(typicalNanos, suspectNanos);
+        return Math.max(minNanos, Math.min(learnedNanos, DelayPeaks.MAX_DELAY_NANOS));
     }
 
     /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */
@@ -487,7 +488,7 @@ public final class FailureDetector {
         }
         long peakNanos = Math.max(peer.delay.getLongTermNanos(nowNanos), ownDelay.getLongTermNanos(nowNanos));
         long baseNanos = Math.min(TICKS_PER_FAILURE_TIMEOUT * intervalNanos, intervalNanos + slowTimeoutNanos / 2);
-        return Math.max(baseNanos, intervalNanos + peakNanos * 3 / 2);
+        return Math.max(baseNanos, intervalNanos + Math.min(peakNanos * 3 / 2, DelayPeaks.MAX_DELAY_NANOS));
     }
 
     private long getRequestedNanos(Peer peer, long nowNanos) {

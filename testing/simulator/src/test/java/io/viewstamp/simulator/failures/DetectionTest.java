@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon the backups replace a primary that stops under load, and which delays they tolerate. In simulated time. */
@@ -105,8 +107,7 @@ class DetectionTest extends ScriptedFailureTest {
     @Test
     void saturatedPrimaryThatStopsIsReplacedBeforeAGrantEnds() {
         startSaturatedCluster();
-        Leadership leadership = client.await(client.await(client.namespace.openSessionAsync(Duration.ofSeconds(2)))
-                .campaignAsync(ScriptedClient.ELECTION, ""));
+        Leadership leadership = campaignWithShortTtl(client);
         int initialCount = countViewChanges();
 
         cluster.getNode(primary).pause(10_000);
@@ -221,5 +222,36 @@ class DetectionTest extends ScriptedFailureTest {
         writeFor(250);
 
         assertThat(countViewChanges()).isGreaterThan(initialCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, false", "600, true", "900, false", "900, true"})
+    void earlierPauseLeavesTheViewChangeTimeBeforeGrantsEnd(int pauseMillis, boolean pausesAllNodes) {
+        startCluster();
+        List<Leadership> leaderships = IntStream.range(0, 20)
+                .mapToObj(index -> new ScriptedClient(cluster, "worker" + index))
+                .map(worker -> {
+                    writeFor(35);
+                    return campaignWithShortTtl(worker);
+                })
+                .toList();
+        writeFor(2_000);
+        (pausesAllNodes ? cluster.getNodeNames() : backups.subList(0, 1))
+                .forEach(node -> cluster.getNode(node).pause(pauseMillis));
+        writeFor(pauseMillis + 500);
+        String currentPrimary = client.findPrimary();
+        int initialCount = countViewChanges();
+
+        cluster.getNode(currentPrimary).pause(10_000);
+        writeFor(800);
+        assertThat(countViewChanges()).isGreaterThan(initialCount);
+
+        writeFor(2_000);
+        assertThat(leaderships).allMatch(Leadership::isLeader);
+    }
+
+    private static Leadership campaignWithShortTtl(ScriptedClient worker) {
+        return worker.await(worker.await(worker.namespace.openSessionAsync(Duration.ofSeconds(2)))
+                .campaignAsync(worker.host, ""));
     }
 }
