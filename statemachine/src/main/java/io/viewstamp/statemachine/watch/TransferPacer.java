@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the rate of a member's updates of owners. Thousands of routers need gigabytes for the table of a large set, and the
- * sockets accept those long before the network has carried them. They also need one packet each per change, which an
- * overloaded node saves by sending several changes at once.
+ * sockets accept those long before the network has carried them. They also need one packet each per change, which a
+ * node with lastingly overloaded loops saves by sending several changes at once.
  */
 final class TransferPacer {
     static final long BYTES_PER_MILLISECOND = 128 * 1024;
@@ -17,20 +17,47 @@ final class TransferPacer {
     /** Applies to the rate during an overload. */
     static final int OVERLOAD_DIVISOR = 4;
 
-    /** The least that an update counts during an overload, which allows 2,048 a second. */
+    /** The least that an update counts during a lasting overload, which allows 2,048 a second. */
     static final int OVERLOAD_UPDATE_BYTES = 16 * 1024;
 
     /** The pace relieves the node, so an overload that is not seen for a moment may not have ended. */
     static final long OVERLOAD_MILLIS = 1000;
 
-    /** A smaller update counts only during an overload, and never waits behind a larger one. */
+    /** A failover or a pause delays the loops for less than this, and its routers need their updates most. */
+    static final long LASTING_OVERLOAD_MILLIS = 2000;
+
+    /** A smaller update counts only during a lasting overload, and never waits behind a larger one. */
     static final int MAX_SMALL_UPDATE_BYTES = 2048;
 
     private final ServiceContext context;
     private final Queue smallUpdates = new Queue();
     private final Queue largeUpdates = new Queue();
     private long refillMillis;
-    private long overloadEndMillis = Long.MIN_VALUE;
+
+    /** Includes late renewals, which are the only sign of a saturated network. */
+    private final Overload anyOverload = new Overload();
+
+    private final Overload loopOverload = new Overload();
+
+    private static final class Overload {
+        long startMillis;
+        long endMillis = Long.MIN_VALUE;
+
+        void addSample(boolean isOverloaded, long nowMillis) {
+            if (isOverloaded) {
+                startMillis = isActive(nowMillis) ? startMillis : nowMillis;
+                endMillis = nowMillis + OVERLOAD_MILLIS;
+            }
+        }
+
+        boolean isActive(long nowMillis) {
+            return nowMillis < endMillis;
+        }
+
+        boolean isLasting(long nowMillis) {
+            return isActive(nowMillis) && endMillis - OVERLOAD_MILLIS - startMillis >= LASTING_OVERLOAD_MILLIS;
+        }
+    }
 
     private static final class Queue {
         /** These count as not behind, so that only {@link #resumeStreams} schedules them. */
@@ -87,11 +114,10 @@ final class TransferPacer {
     boolean tryStartResponse(ResponseStream stream, int sizeBytes) {
         refillBytes();
         boolean isSmall = sizeBytes <= MAX_SMALL_UPDATE_BYTES;
-        int costBytes = isSmall ? 0 : sizeBytes;
+        int costBytes =
+                Math.max(isSmall ? 0 : sizeBytes, loopOverload.isLasting(refillMillis) ? OVERLOAD_UPDATE_BYTES : 0);
         boolean hasWaited = smallUpdates.resumedStreams.remove(stream) || largeUpdates.resumedStreams.remove(stream);
-        return (isSmall ? smallUpdates : largeUpdates)
-                .tryStartResponse(
-                        stream, isOverloaded() ? Math.max(costBytes, OVERLOAD_UPDATE_BYTES) : costBytes, hasWaited);
+        return (isSmall ? smallUpdates : largeUpdates).tryStartResponse(stream, costBytes, hasWaited);
     }
 
     boolean hasWaitingStreams() {
@@ -111,10 +137,6 @@ final class TransferPacer {
         largeUpdates.removeStream(stream);
     }
 
-    private boolean isOverloaded() {
-        return refillMillis < overloadEndMillis;
-    }
-
     private void refillBytes() {
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime());
         if (nowMillis == refillMillis) {
@@ -122,10 +144,12 @@ final class TransferPacer {
         }
         long elapsedMillis = nowMillis - refillMillis;
         refillMillis = nowMillis;
-        if (context.isLoopSaturated() || context.mayRenewalsBeWaiting()) {
-            overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
-        }
-        long addedBytes = elapsedMillis * BYTES_PER_MILLISECOND / (isOverloaded() ? OVERLOAD_DIVISOR : 1);
+        boolean isSaturated = context.isLoopSaturated();
+        boolean mayRenewalsBeWaiting = context.mayRenewalsBeWaiting();
+        anyOverload.addSample(isSaturated || mayRenewalsBeWaiting, nowMillis);
+        loopOverload.addSample(isSaturated || (mayRenewalsBeWaiting && context.hasRecentLoopDelay()), nowMillis);
+        long addedBytes =
+                elapsedMillis * BYTES_PER_MILLISECOND / (anyOverload.isActive(nowMillis) ? OVERLOAD_DIVISOR : 1);
         smallUpdates.addBytes(addedBytes);
         largeUpdates.addBytes(addedBytes);
     }

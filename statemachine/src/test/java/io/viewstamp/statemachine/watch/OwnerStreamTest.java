@@ -370,12 +370,11 @@ class OwnerStreamTest {
         int[] responseCount = {0};
         observers.forEach(observer -> observer.caller.onSend = () -> responseCount[0]++);
         fleet.group.mayRenewalsBeWaiting = isOverloaded;
+        fleet.group.hasRecentLoopDelay = isOverloaded;
+        proclaimRepeatedly(grant, TransferPacer.LASTING_OVERLOAD_MILLIS);
+        responseCount[0] = 0;
 
-        for (int count = 0; count < 20; count++) {
-            fleet.runFor(100);
-            proclaim(grant, "v" + count);
-            fleet.group.runUntilIdle();
-        }
+        proclaimRepeatedly(grant, 2000);
 
         assertThat(responseCount[0]).isBetween(isOverloaded ? 4000 : 20_000, isOverloaded ? 4600 : 20_000);
         fleet.runFor(600);
@@ -383,6 +382,33 @@ class OwnerStreamTest {
                 .extracting(observer ->
                         observer.caller.responses.getLast().getObserveShardSet().getRevision())
                 .containsOnly(fleet.group.getRevision());
+    }
+
+    @Test
+    void loopDelaysOfAFailoverAndTheLateRenewalsAfterItDelayNoUpdate() {
+        Grant grant = fleet.start(1).getFirst().grants.firstEntry().getValue();
+        int[] responseCount = {0};
+        Stream.generate(this::openObserver)
+                .limit(1000)
+                .toList()
+                .forEach(observer -> observer.caller.onSend = () -> responseCount[0]++);
+
+        fleet.group.mayRenewalsBeWaiting = true;
+        fleet.group.hasRecentLoopDelay = true;
+        proclaimRepeatedly(grant, 1500);
+        fleet.group.hasRecentLoopDelay = false;
+        proclaimRepeatedly(grant, 2500);
+
+        assertThat(responseCount[0]).isEqualTo(40 * 1000);
+    }
+
+    /** Changes the value of {@code grant} every 100 ms. */
+    private void proclaimRepeatedly(Grant grant, long durationMillis) {
+        for (int count = 0; count < durationMillis / 100; count++) {
+            fleet.runFor(100);
+            proclaim(grant, "v" + fleet.group.getRevision());
+            fleet.group.runUntilIdle();
+        }
     }
 
     /** Returns the number of observers that one change reaches in each iteration, if one takes {@code iterationMillis}. */
