@@ -378,11 +378,13 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A restarted node's pause of handshakes expired all live sessions](handshake-pause-expires-sessions.md)
 - [A few clients on slow links paused all optional moves](slow-clients-pause-moves.md)
 - [A few clients on slow links postponed every expiry](slow-clients-postpone-expiry.md)
+- [A harmless pause delayed the next failover beyond a TTL of 2 s](earlier-pause-delays-failover.md)
+- [Routers learned of new owners a second late after a fault](faults-pace-routers.md)
 - [A full collection on a saturated node moved all its primaries](collection-deposes-saturated-node.md)
 - [A node that reported its starvation became sick late](starved-node-answers-probes.md)
 - [The expiry of workers with many shards stalled all members](mass-expiry-stalls-nodes.md)
 - [Reads of a large shard set blocked the gets and puts of its namespace](scans-block-gets-and-puts.md)
-- [Hundreds of clients with one large write each delay small calls (open)](large-writes-delay-small-calls.md)
+- [Hundreds of clients with one large write each delay small calls](large-writes-delay-small-calls.md)
 - [Writes that filled the links between nodes starved all other calls](writes-fill-peer-links.md)
 - [New clients exceeded the write rate](new-clients-exceed-write-rate.md)
 - [A burst of long entries or grant streams ran in one task](bursts-of-long-steps.md)

@@ -81,7 +81,7 @@ public final class GroupCaller implements Caller {
     public OpenRequest tryOpen(ClientRequest request, int weight, long arrivalNanos) {
         boolean stream = GroupService.opensStream(request);
 
-        if (!hasCapacity(request)) {
+        if (!hasCapacity(request, weight)) {
             source.send(Response.newBuilder()
                     .setId(request.id())
                     .setFailure(limit.createRefusal(weight))
@@ -96,12 +96,12 @@ public final class GroupCaller implements Caller {
     }
 
     /** A source with many clients has kept each within its share. */
-    private boolean hasCapacity(ClientRequest request) {
+    private boolean hasCapacity(ClientRequest request, int weight) {
         boolean isShared = source.hasManyClients();
         return source.isNode()
                 || (GroupService.hasPriority(request)
                         ? limit.hasPriorityCapacity(isShared ? 0 : priorityWeight)
-                        : limit.hasCapacity(isShared ? 0 : openWeight));
+                        : limit.hasCapacity(isShared ? 0 : openWeight, weight));
     }
 
     private void addWeight(ClientRequest request, int weight) {

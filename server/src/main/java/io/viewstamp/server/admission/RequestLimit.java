@@ -5,11 +5,13 @@ import io.viewstamp.protocol.Failure;
 /**
  * Bounds the memory of one loop's open requests. Above the limit, a caller is admitted only within an equal share, so that
  * a deep pipeline cannot displace the callers with few requests. Refusing those would save nothing: their cost is mostly
- * the system calls of their connection, which the retry would double.
+ * the system calls of their connection, which the retry would double. Requests that alone exceed a share have a lower bound,
+ * which leaves room for the small ones.
  */
 public final class RequestLimit {
     private static final int BYTES_PER_WEIGHT = 2048;
     private static final int MAX_SHARE_COUNT = 512;
+    private static final int LARGE_REQUESTS_LIMIT_FACTOR = 2;
     private static final int SHARES_LIMIT_FACTOR = 3;
 
     /** For a group within an equal share, which the many callers of another group must not displace. */
@@ -45,16 +47,17 @@ public final class RequestLimit {
     public final class GroupShare {
         private long groupWeight;
 
-        /** Returns true if a caller whose open requests have {@code callerWeight} may open another. */
-        public boolean hasCapacity(long callerWeight) {
+        /** Returns true if a caller whose open requests have {@code callerWeight} may open one with {@code weight}. */
+        public boolean hasCapacity(long callerWeight, int weight) {
             if (openWeight < maxWeight) {
                 return true;
             }
             if (groupWeight * (busyGroupCount + 1) < maxWeight) {
                 return openWeight < GROUP_SHARES_LIMIT_FACTOR * maxWeight;
             }
-            return openWeight < SHARES_LIMIT_FACTOR * maxWeight
-                    && callerWeight * Math.min(busyCallerCount, MAX_SHARE_COUNT) < maxWeight;
+            long shareCount = Math.min(busyCallerCount, MAX_SHARE_COUNT);
+            int limitFactor = (weight - 1) * shareCount < maxWeight ? SHARES_LIMIT_FACTOR : LARGE_REQUESTS_LIMIT_FACTOR;
+            return openWeight < limitFactor * maxWeight && callerWeight * shareCount < maxWeight;
         }
 
         /** As {@link #hasCapacity}, for the requests with priority. Only a caller that floods the node with them lacks it. */

@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * The requests of one kind to one group that wait for their loop's {@link RequestScheduler}, or for an event of the group.
  * Their clients take turns. A request is refused if it has waited too long for its timeout, or is expected to. A client
  * that was refused goes first when it returns, so that none is refused again and again.
+ *
+ * <p>A request that exceeds a turn is <em>large</em>. One turn of each of many such requests would take seconds, so their
+ * clients have a round of their own, and the other clients may dispatch as much after each of them.
  */
 public final class RequestQueue<R extends QueuedRequest> {
     /** The responses of one turn share a system call. */
@@ -46,7 +49,14 @@ public final class RequestQueue<R extends QueuedRequest> {
     private final RefusedClients refusedClients;
     private final Dispatcher<R> dispatcher;
     private final Map<Object, Backlog> backlogsByKey = new HashMap<>(0);
-    private final RoundRobin<Backlog> backlogs = new RoundRobin<>(TURN_WEIGHT);
+
+    // By the size of their first request.
+    private final RoundRobin<Backlog> smallBacklogs = new RoundRobin<>(TURN_WEIGHT);
+    private final RoundRobin<Backlog> largeBacklogs = new RoundRobin<>(TURN_WEIGHT);
+
+    /** What the small requests may dispatch before the next large one. */
+    private long smallCreditWeight;
+
     private long waitingWeight;
 
     /** The scheduler gives this queue turns. */
@@ -63,7 +73,7 @@ public final class RequestQueue<R extends QueuedRequest> {
     }
 
     public boolean isEmpty() {
-        return backlogs.isEmpty();
+        return backlogsByKey.isEmpty();
     }
 
     boolean isReady() {
@@ -106,9 +116,9 @@ public final class RequestQueue<R extends QueuedRequest> {
             backlog = new Backlog();
             backlogsByKey.put(key, backlog);
             if (request.goesFirst) {
-                backlogs.addFirst(backlog);
+                getBacklogs(request).addFirst(backlog);
             } else {
-                backlogs.add(backlog);
+                getBacklogs(request).add(backlog);
             }
         }
         backlog.requests.add(request);
@@ -118,9 +128,15 @@ public final class RequestQueue<R extends QueuedRequest> {
         }
     }
 
+    private RoundRobin<Backlog> getBacklogs(R firstRequest) {
+        return firstRequest.queueWeight > TURN_WEIGHT ? largeBacklogs : smallBacklogs;
+    }
+
     /** Each other client may dispatch as much as one with {@code clientWeight}, so the deepest backlogs are refused first. */
     private long estimateWaitNanos(long clientWeight) {
-        return isBlocked ? 0 : scheduler.estimateWaitNanos(Math.min(waitingWeight, clientWeight * backlogs.getSize()));
+        return isBlocked
+                ? 0
+                : scheduler.estimateWaitNanos(Math.min(waitingWeight, clientWeight * backlogsByKey.size()));
     }
 
     /** Dispatches {@code request} if the backlog waits for an event that this request does not need. */
@@ -144,6 +160,8 @@ public final class RequestQueue<R extends QueuedRequest> {
 
     /** Returns the weight that it has dispatched. */
     int dispatchNextRequest(long nowNanos) {
+        boolean isLarge = smallBacklogs.isEmpty() || (smallCreditWeight <= 0 && !largeBacklogs.isEmpty());
+        RoundRobin<Backlog> backlogs = isLarge ? largeBacklogs : smallBacklogs;
         Backlog backlog = backlogs.selectCurrent();
         R request = backlog.requests.getFirst();
         boolean isSkipped = !request.isOpen() || tryRefuse(request, nowNanos);
@@ -153,11 +171,19 @@ public final class RequestQueue<R extends QueuedRequest> {
         }
         int weight = isSkipped ? 0 : request.queueWeight;
         backlogs.chargeCurrent(weight);
+        if (!isLarge) {
+            smallCreditWeight -= weight;
+        } else if (!isSkipped) {
+            smallCreditWeight = Math.max(weight, (long) TURN_WEIGHT * smallBacklogs.getSize() / backlogs.getSize());
+        }
         backlog.requests.remove();
         backlog.addWeight(-request.queueWeight);
         if (backlog.requests.isEmpty()) {
             backlogs.removeCurrent();
             backlogsByKey.remove(request.getBacklogKey());
+        } else if (!getBacklogs(backlog.requests.getFirst()).equals(backlogs)) {
+            backlogs.removeCurrent();
+            getBacklogs(backlog.requests.getFirst()).add(backlog);
         }
         isReady = !isEmpty();
         isBlocked &= isReady;

@@ -44,6 +44,11 @@ public final class RequestScheduler {
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A request this many times lighter than the refused ones is not the cause of their delay. */
+    private static final int LIGHT_REQUEST_RATIO = 16;
+
+    private static final int REFUSED_WEIGHT_SMOOTHING_DIVISOR = 64;
+
     private final Loop loop;
     private final RoundRobin<RequestQueue<?>> readyQueues = new RoundRobin<>(TURN_WEIGHT);
     private final Runnable nextPeriodTask = this::runNextPeriod;
@@ -59,6 +64,9 @@ public final class RequestScheduler {
 
     /** The end of the longest retry delay. */
     private long retryNanos;
+
+    /** The moving average. */
+    private double refusedWeight;
 
     // Of the current period.
     private long startNanos;
@@ -208,6 +216,10 @@ public final class RequestScheduler {
                 Math.max(0, retryNanos - nowNanos) + (long) (REQUESTS_PER_REFUSAL * getNanosPerWeight() * weight),
                 MAX_RETRY_DELAY_NANOS);
         retryNanos = nowNanos + delayNanos;
+        refusedWeight += (weight - refusedWeight) / REFUSED_WEIGHT_SMOOTHING_DIVISOR;
+        if (LIGHT_REQUEST_RATIO * weight < refusedWeight) {
+            return Failures.createOverloaded(message);
+        }
         return Failure.newBuilder()
                 .setCode(FailureCode.OVERLOADED)
                 .setMessage(message)

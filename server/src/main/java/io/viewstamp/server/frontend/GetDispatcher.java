@@ -228,7 +228,7 @@ public final class GetDispatcher {
                 generalPath.accept(get, weight);
                 return;
             }
-            if (!group.limit.hasCapacity(reader.openWeight)) {
+            if (!group.limit.hasCapacity(reader.openWeight, weight)) {
                 reader.sendRefusal(get, group.limit.createRefusal(weight));
                 return;
             }

@@ -7,6 +7,10 @@ import java.util.Arrays;
 /** Splits a byte stream into length-prefixed frames. It copies only frames that span several reads. */
 final class FrameDecoder {
     private static final int OVERSIZED_PREFIX_BYTES = 32;
+
+    /** Covers a batch of renewals. */
+    private static final int MAX_SMALL_FRAME_BYTES = 128 * 1024;
+
     private static final byte[] EMPTY = {};
 
     private final ConnectionHandler handler;
@@ -29,6 +33,10 @@ final class FrameDecoder {
 
     boolean hasPartialFrame() {
         return headerByteCount > 0;
+    }
+
+    boolean hasPartialLargeFrame() {
+        return headerByteCount == Integer.BYTES && frameBytes > MAX_SMALL_FRAME_BYTES;
     }
 
     /** Consumes at least one byte and at most one frame from {@code [offset, end)}, and returns the next offset. */

@@ -284,7 +284,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void deferReads() {
         if (channel.eventLoop() instanceof PacedEventLoop loop && channel.unsafe() instanceof IoHandle socket) {
-            loop.getReadQueue().deferReads(socket);
+            loop.getReadQueue().deferReads(socket, decoder::hasPartialLargeFrame);
         }
     }
 

@@ -13,12 +13,17 @@ import io.netty.channel.unix.FileDescriptor;
 import io.viewstamp.server.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readable client sockets of one loop, in the order in which they became readable. Netty would read all of them in each
  * iteration, however many there are. This queue intercepts their epoll events, and reads for at most {@link
  * EventLoop#READ_SLICE_NANOS} after the other sockets. With NIO it stays empty.
+ *
+ * <p>A socket in the middle of a large request gets only the rest of that time. Otherwise each small request would wait for a
+ * read of every upload.
  */
 final class ReadQueue {
     private record Read(Handle handle, IoRegistration registration, IoEvent event, long readableNanos) {}
@@ -26,6 +31,7 @@ final class ReadQueue {
     private final LongSupplier clock;
     private final IdentityHashMap<IoHandle, Handle> handlesBySocket = new IdentityHashMap<>();
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private final ArrayDeque<Read> uploadReads = new ArrayDeque<>();
 
     ReadQueue(LongSupplier clock) {
         this.clock = clock;
@@ -37,28 +43,36 @@ final class ReadQueue {
     }
 
     /** Queues the reads of {@code socket} for as long as it is registered with this loop. */
-    void deferReads(IoHandle socket) {
+    void deferReads(IoHandle socket, BooleanSupplier isUploading) {
         Handle handle = handlesBySocket.get(socket);
         if (handle != null) {
-            handle.isDeferred = true;
+            handle.isUploading = isUploading;
         }
     }
 
     /** Returns true if sockets remain unread. */
     boolean runSlice() {
-        long startNanos = reads.isEmpty() ? 0 : clock.getAsLong();
-        while (!reads.isEmpty() && clock.getAsLong() - startNanos < EventLoop.READ_SLICE_NANOS) {
-            Read read = reads.remove();
+        if (getSize() == 0) {
+            return false;
+        }
+        long endNanos = clock.getAsLong() + EventLoop.READ_SLICE_NANOS;
+        readUntil(reads, endNanos);
+        readUntil(uploadReads, endNanos);
+        return getSize() > 0;
+    }
+
+    /** Reads at least one socket, if {@code queue} has any. */
+    private void readUntil(ArrayDeque<Read> queue, long endNanos) {
+        for (Read read = queue.poll(); read != null; read = clock.getAsLong() - endNanos < 0 ? queue.poll() : null) {
             read.handle().isQueued = false;
             if (read.registration().isValid()) {
                 read.handle().socket.handle(read.registration(), read.event());
             }
         }
-        return !reads.isEmpty();
     }
 
     int getSize() {
-        return reads.size();
+        return reads.size() + uploadReads.size();
     }
 
     /** See {@link EventLoop#getUnreadNanos}. */
@@ -69,7 +83,11 @@ final class ReadQueue {
     @SuppressWarnings("try") // Netty declares the exception of close.
     private final class Handle implements EpollIoHandle {
         final EpollIoHandle socket;
-        boolean isDeferred;
+
+        /** Null unless the socket's reads are deferred. */
+        @Nullable
+        BooleanSupplier isUploading;
+
         boolean isQueued;
 
         Handle(EpollIoHandle socket) {
@@ -79,11 +97,12 @@ final class ReadQueue {
         /** Epoll reports an unread socket in every poll. */
         @Override
         public void handle(IoRegistration registration, IoEvent event) {
-            if (!isDeferred || !((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
+            if (isUploading == null || !((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
                 socket.handle(registration, event);
             } else if (!isQueued) {
                 isQueued = true;
-                reads.add(new Read(this, registration, event, clock.getAsLong()));
+                (isUploading.getAsBoolean() ? uploadReads : reads)
+                        .add(new Read(this, registration, event, clock.getAsLong()));
             }
         }
 

@@ -51,6 +51,17 @@ class RequestLimitTest {
     }
 
     @Test
+    void callersWithOneLargeRequestEachLeaveCapacityForSmallRequests() {
+        long openedCount = Stream.generate(() -> new TestSource(loop, busyGroup))
+                .limit(500)
+                .filter(source -> source.tryOpen(read, MAX_WEIGHT / 10) != null)
+                .count();
+
+        assertThat(openedCount).isEqualTo(20);
+        assertThat(openFromManyCallers(busyGroup, read)).isEqualTo(MAX_WEIGHT);
+    }
+
+    @Test
     void groupWithinItsShareIsNotLimitedPerCaller() {
         openUntilRefused(new TestSource(loop, busyGroup), read);
         for (int index = 0; index < 100; index++) {

@@ -10,7 +10,6 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.codec.ClientRequest;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -150,7 +149,6 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
-    @ExpectedFailure("hundreds of clients with one large write each delay the small calls of their namespace")
     void callerWithOneLargeRequestAtATimeGetsNoLargerShare() {
         int largeWeight = 16 * RequestQueue.TURN_WEIGHT;
         capacity = 0;
@@ -167,6 +165,49 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
             queue.resume();
         }
         assertThat(sumDispatchedWeight(second)).isLessThanOrEqualTo(3 * largeWeight);
+    }
+
+    @Test
+    void smallRequestWaitsForAtMostOneOfHundredsOfLargeOnes() {
+        capacity = 0;
+        Stream.generate(() -> new TestSource(loop, share)).limit(500).forEach(source -> addRequests(source, 1, 500, 0));
+        capacity = 3;
+        queue.resume();
+        runPeriod(0);
+
+        capacity = 0;
+        addRequests(first, 1, 1, 0);
+        capacity = 2;
+        queue.resume();
+        loop.startNextIteration();
+
+        assertThat(sumDispatchedWeight(first)).isOne();
+    }
+
+    @Test
+    void largeRequestWaitsForAtMostOneRoundOfSmallOnes() {
+        capacity = 0;
+        Stream.generate(() -> new TestSource(loop, share)).limit(20).forEach(source -> addRequests(source, 1000, 1, 0));
+        addRequests(first, 2, 100, 0);
+        capacity = 20 * RequestQueue.TURN_WEIGHT + 2;
+        queue.resume();
+
+        assertThat(sumDispatchedWeight(first)).isEqualTo(200);
+    }
+
+    @Test
+    void requestsOfMixedSizesKeepTheOrderOfTheirCaller() {
+        capacity = 0;
+        for (int index = 0; index < 20; index++) {
+            addRequests(first, 1, index % 3 == 0 ? 2 * RequestQueue.TURN_WEIGHT : 1, 0);
+        }
+        capacity = Integer.MAX_VALUE;
+        queue.resume();
+
+        assertThat(dispatched.stream().map(open -> open.request.id()))
+                .hasSize(20)
+                .isSorted();
+        assertThat(queue.isEmpty()).isTrue();
     }
 
     @Test
@@ -348,6 +389,18 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
                 .contains(100, 1000, 1900);
         loop.nowMillis += 1900;
         assertThat(drawRetryDelays(20)).allMatch(delayMillis -> delayMillis <= 120);
+    }
+
+    @Test
+    void refusalsOfLargeRequestsDoNotLengthenTheRetryDelayOfSmallOnes() {
+        addRequests(first, BURST_WEIGHT + 1, 1, 0);
+        runPeriod(TARGET_NANOS / 100);
+        for (int count = 0; count < 100; count++) {
+            var _ = share.createRefusal(500);
+        }
+
+        assertThat(share.createRefusal(500).getRetryDelayMillis()).isGreaterThan(600);
+        assertThat(drawRetryDelays(20)).containsOnly(20);
     }
 
     private List<Integer> drawRetryDelays(int count) {

@@ -93,7 +93,7 @@ class ReadQueueTest {
     void otherSocketOvertakesTheDeferredOnesWhichAreReadOnceInOrderAndInSlices() throws IOException {
         connectSockets(6);
         for (int index = 0; index < 5; index++) {
-            queue.deferReads((IoHandle) channels.get(index).unsafe());
+            queue.deferReads((IoHandle) channels.get(index).unsafe(), () -> false);
             sendByte(index);
         }
 
@@ -108,5 +108,22 @@ class ReadQueueTest {
 
         assertThat(readIndexes).containsExactly(0, 1, 5, 2, 4, 0);
         assertThat(queue.getUnreadNanos()).isZero();
+    }
+
+    @Test
+    void uploadsGetTheRestOfEachSliceAndAtLeastOneRead() throws IOException {
+        connectSockets(7);
+        for (int index = 0; index < 7; index++) {
+            boolean isUploading = index < 4;
+            queue.deferReads((IoHandle) channels.get(index).unsafe(), () -> isUploading);
+            sendByte(index);
+        }
+
+        assertThat(queue.runSlice()).isTrue();
+        assertThat(queue.runSlice()).isTrue();
+        assertThat(queue.getUnreadNanos()).isZero();
+        assertThat(queue.runSlice()).isFalse();
+
+        assertThat(readIndexes).containsExactly(4, 5, 0, 6, 1, 2, 3);
     }
 }
