@@ -380,6 +380,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A few clients on slow links postponed every expiry](slow-clients-postpone-expiry.md)
 - [A harmless pause delayed the next failover beyond a TTL of 2 s](earlier-pause-delays-failover.md)
 - [Routers learned of new owners a second late after a fault](faults-pace-routers.md)
+- [An overloaded loop refused its own catalog operations](late-loop-refuses-catalog.md)
+- [Simulator tests of overload and detection that failed on other seeds (partly open)](seed-dependent-overload-tests.md)
+- [An overload with values of 6 KB costs grants and starves clients (open)](overload-with-larger-values.md)
 - [A full collection on a saturated node moved all its primaries](collection-deposes-saturated-node.md)
 - [A node that reported its starvation became sick late](starved-node-answers-probes.md)
 - [The expiry of workers with many shards stalled all members](mass-expiry-stalls-nodes.md)

@@ -23,3 +23,14 @@ There, 3ea24ef2 passed its one run of that seed. Shortly before, a run of f1b1e0
 So the fix above does not suffice. No deterministic test shows the remaining cause.
 
 **Later.** A simulation found a collapse of slow loops, and [the limit of open requests now follows the loop](../decisions/overload.md#a-limit-that-follows-the-loop). One run of that seed then passed, with 82%.
+
+**With the request scheduler,** the view changes came from [full collections](collection-deposes-saturated-node.md). These runs of seed 1 had eight cores, which builds also used. The generators had five, and need one per 60,000 operations a second.
+
+| Code | Peak | Goodput, of the peak | Writes among the successes | Groups that changed view | Result |
+|---|---|---|---|---|---|
+| Before | 103,701 | 74% | 40% | 19 | Failed |
+| Before, with a profiler | 117,912 | 76% | 37% | 31 | Failed |
+| With the fix, a profiler and `G1HeapWastePercent=12` | 169,988 | 84% | 39% | 0 | Passed |
+| With the fix | 179,552 | 72% | 32% | 0 | Failed; the generators did not send 68% of the load |
+
+The peaks differ with the machine's other load, and not because of the fix. The margin stays small: the load has 30% writes, but reads and writes take equal turns, and a write costs several reads.

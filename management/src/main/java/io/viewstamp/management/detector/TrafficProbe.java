@@ -76,7 +76,9 @@ final class TrafficProbe {
         ownDelayNanos += delayNanos;
     }
 
+    /** The response may be late by {@code toleratedStallNanos}, or by one round trip on a link whose jitter may exceed that. */
     long getDeadlineNanos(long toleratedStallNanos) {
-        return startNanos + ownDelayNanos + 2 * roundTrip.getNanos() + toleratedStallNanos;
+        long roundTripNanos = roundTrip.getNanos();
+        return startNanos + ownDelayNanos + roundTripNanos + Math.max(roundTripNanos, toleratedStallNanos);
     }
 }

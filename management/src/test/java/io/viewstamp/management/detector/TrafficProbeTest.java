@@ -28,4 +28,14 @@ class TrafficProbeTest {
         assertThat(countProbes(RECEIVED, RECEIVED, RECEIVED, NONE, RECEIVED, NONE))
                 .isEqualTo(2);
     }
+
+    @Test
+    void responseMayBeLateByTheToleratedStallOrByOneRoundTrip() {
+        TrafficProbe probe = new TrafficProbe();
+        probe.recordResponse(0, 8);
+        assertThat(probe.onPoll(AWAITED, 1000)).isTrue();
+
+        assertThat(probe.getDeadlineNanos(37)).isEqualTo(1000 + 8 + 37);
+        assertThat(probe.getDeadlineNanos(5)).isEqualTo(1000 + 8 + 8);
+    }
 }

@@ -54,6 +54,11 @@ public final class OpenRequest extends QueuedRequest {
         return open;
     }
 
+    @Override
+    boolean isLocal() {
+        return caller.isNode();
+    }
+
     public void refuse(Failure refusal) {
         caller.sendFailure(request.id(), refusal);
     }

@@ -34,6 +34,11 @@ public abstract class QueuedRequest {
         return true;
     }
 
+    /** Returns true for a request of this node's own control plane, whose refusal would relieve no socket. */
+    boolean isLocal() {
+        return false;
+    }
+
     /** Returns the longest wait after which the rest of the timeout suffices for the execution. */
     final long getMaxWaitNanos() {
         long thirdNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.timeoutMillis())) / 3;

@@ -106,7 +106,7 @@ public final class RequestQueue<R extends QueuedRequest> {
             dispatcher.refuse(request, createLateRefusal(request, waitNanos));
             return;
         }
-        if (!request.goesFirst && scheduler.isReadingLate()) {
+        if (!request.goesFirst && !request.isLocal() && scheduler.isReadingLate()) {
             refusedClients.add(key);
             dispatcher.refuse(
                     request, scheduler.createRefusal(request.queueWeight, "the event loop is behind its sockets"));

@@ -317,6 +317,20 @@ class RequestQueueTest implements RequestQueue.Dispatcher<OpenRequest> {
     }
 
     @Test
+    void loopThatIsBehindItsSocketsServesItsOwnControlPlane() {
+        addRequests(first, 10_000, 1, 0);
+        runPeriod(TARGET_NANOS / 100);
+        loop.unreadNanos = RequestScheduler.MAX_UNREAD_NANOS + 1;
+        second.node = true;
+
+        addRequests(second, 1, 1, 0);
+        loop.unreadNanos = 0;
+        runPeriod(0);
+
+        assertThat(sumDispatchedWeight(second)).isOne();
+    }
+
+    @Test
     void saturatedLoopThatIsBehindItsSocketsRefusesNewRequests() {
         addRequests(first, 10_000, 1, 0);
         runPeriod(TARGET_NANOS / 100);

@@ -17,6 +17,7 @@ final class TestSource extends RequestSource {
     boolean acceptsAnyMember = true;
     boolean writable = true;
     boolean forwardingMember;
+    boolean node;
 
     private final Loop loop;
     private long lastRequestId;
@@ -53,7 +54,7 @@ final class TestSource extends RequestSource {
 
     @Override
     public boolean isNode() {
-        return false;
+        return node;
     }
 
     @Override

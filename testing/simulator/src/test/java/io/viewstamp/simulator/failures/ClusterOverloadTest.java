@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.runtime.CpuCosts;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,17 @@ class ClusterOverloadTest extends ScriptedFailureTest {
         runOverload(25 * CAPACITY_PER_CLIENT);
     }
 
+    /** With these values the nodes serve about 10 calls a second for each client. */
+    @Test
+    @ExpectedFailure("renewals wait in the sockets behind writes of 6 KB that the nodes cannot read in time")
+    void suddenOverloadWithValuesOfSixKilobytesCostsNoGrant() {
+        startCluster();
+        WorkerFleet fleet = new WorkerFleet(cluster, primary);
+        fleet.value = "v".repeat(6_000);
+
+        runOverload(fleet, 10 * CAPACITY_PER_CLIENT);
+    }
+
     private static void assertAllClientsAreServed(List<Integer> goodputs) {
         assertThat(goodputs).as("goodput of each client").allMatch(goodput -> goodput > 0);
         assertThat(goodputs.stream().mapToInt(Integer::intValue).sum()).isGreaterThan(1200);
@@ -60,9 +72,12 @@ class ClusterOverloadTest extends ScriptedFailureTest {
         assertAllClientsAreServed(runOverload(CALLS_PER_SECOND_PER_CLIENT));
     }
 
-    /** Asserts that no grant and no view is lost, and returns the goodput of each client. */
     private List<Integer> runOverload(int callsPerSecondPerClient) {
-        WorkerFleet fleet = new WorkerFleet(cluster, primary);
+        return runOverload(new WorkerFleet(cluster, primary), callsPerSecondPerClient);
+    }
+
+    /** Asserts that no grant and no view is lost, and returns the goodput of each client. */
+    private List<Integer> runOverload(WorkerFleet fleet, int callsPerSecondPerClient) {
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(100)));
         int viewChangeCount = countViewChanges();
 

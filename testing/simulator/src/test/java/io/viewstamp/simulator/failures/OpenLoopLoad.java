@@ -16,6 +16,7 @@ final class OpenLoopLoad {
 
     private final Scheduler scheduler;
     private final List<Namespace> namespaces;
+    private final String value;
     private final SplittableRandom random;
     private final long intervalNanos;
     private final long endNanos;
@@ -30,7 +31,18 @@ final class OpenLoopLoad {
             String namespace,
             int callsPerSecond,
             int durationSeconds) {
+        this(scheduler, clients, namespace, callsPerSecond, durationSeconds, VALUE);
+    }
+
+    OpenLoopLoad(
+            Scheduler scheduler,
+            List<ScriptedClient> clients,
+            String namespace,
+            int callsPerSecond,
+            int durationSeconds,
+            String value) {
         this.scheduler = scheduler;
+        this.value = value;
         namespaces = clients.stream()
                 .map(client -> client.client.getNamespace(namespace).withTimeout(TIMEOUT))
                 .toList();
@@ -48,7 +60,7 @@ final class OpenLoopLoad {
         }
         int second = (int) ((scheduler.getNowNanos() - startNanos) / Scheduler.SECOND);
         Namespace namespace = namespaces.get(random.nextInt(namespaces.size()));
-        CompletableFuture<?> call = ++callCount % 5 == 0 ? namespace.putAsync(KEY, VALUE) : namespace.getAsync(KEY);
+        CompletableFuture<?> call = ++callCount % 5 == 0 ? namespace.putAsync(KEY, value) : namespace.getAsync(KEY);
         var _ = call.handle((_, failure) -> successCountsBySecond[second] += failure == null ? 1 : 0);
         scheduler.schedule(intervalNanos, this::startCall);
     }

@@ -15,6 +15,10 @@ final class WorkerFleet {
     private static final int CLIENT_COUNT = 90;
 
     final List<Leadership> leaderships;
+
+    /** Of the puts of later loads. */
+    String value = OpenLoopLoad.VALUE;
+
     private final ScriptedCluster cluster;
     private final List<ScriptedClient> workers;
 
@@ -60,7 +64,8 @@ final class WorkerFleet {
                         List.of(workers.get(clientIndex)),
                         getName(clientIndex + offset),
                         callsPerSecond / NAMESPACES_PER_CLIENT,
-                        durationSeconds))
+                        durationSeconds,
+                        value))
                 .toList();
     }
 }
