@@ -239,6 +239,7 @@ final class PlacementRules {
             }
             if (worker.hasCapacityFor(shard) && !shard.isFixed()) {
                 placement.assign(shard, worker);
+                failoverIndexes.set(shard.index, shard.view.ownerId() == 0);
                 return;
             }
             placement.removeFormerWorker(shard, id);

@@ -17,8 +17,8 @@ final class PlannerInvariants {
     /** The first workers of a set get its shards within this time. */
     private static final long FIRST_GRANT_MILLIS = 500;
 
-    /** The longest delay of a shard that has repeatedly failed or been declined, which a view change can restart. */
-    private static final long MAX_RETRY_DELAY_MILLIS = 2 * 16_000;
+    /** The longest delay of a shard that has repeatedly failed or been declined. */
+    private static final long MAX_RETRY_DELAY_MILLIS = 16_000;
 
     private record Grant(long sessionId, boolean isPrepared) {}
 
@@ -40,6 +40,12 @@ final class PlannerInvariants {
     /** Reports that the owner of a shard has declined it, or failed to acquire it. */
     void recordResignation(int index, long nowMillis) {
         resignationTimesMillis.put(index, nowMillis);
+    }
+
+    /** A view change can restart the delays of failed shards. */
+    void recordViewChange(long nowMillis) {
+        resignationTimesMillis.replaceAll(
+                (_, timeMillis) -> nowMillis > timeMillis + MAX_RETRY_DELAY_MILLIS ? timeMillis : nowMillis);
     }
 
     void recordGrant(int index, long sessionId, boolean isPrepared) {

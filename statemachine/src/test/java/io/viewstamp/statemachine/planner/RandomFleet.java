@@ -93,6 +93,7 @@ final class RandomFleet {
                 fleet.failOverToRestoredReplica();
                 // The first tick starts the planner.
                 fleet.runFor(1);
+                invariants.recordViewChange(fleet.group.nowMillis);
             }
             case 15 -> fleet.warmUpMillis = random.nextInt(4) * 2500L;
             default -> runFor(random.nextInt(1, 16) * CHECK_INTERVAL_MILLIS);
