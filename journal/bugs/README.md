@@ -4,6 +4,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Shard sets
 
+- [Alternating loads left the placement unbalanced for their mean](alternating-loads-stay-unbalanced.md)
 - [A refused campaign resigned a shard whose grant was in flight](campaign-resigns-shard-in-flight.md)
 - [Concurrent joins and drains exhaust the heap](concurrent-joins-exhaust-heap.md)
 - [A shard stayed granted although the executor had discarded its `onAcquired`](discarded-on-acquired.md)

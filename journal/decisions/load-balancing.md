@@ -60,7 +60,7 @@ The first version computed the shares with streams over the workers' views, in t
 
 - With three shards per worker, the shards are too coarse for 1.15, and noise keeps moving some.
 - A lasting overload is tolerated for 20 s, and for up to 320 s on a worker that has oscillated. The shards of a failed worker go to their standbys whatever the load, and are balanced after that delay.
-- Under alternating loads the placement freezes in some state, not in the best one for their mean. One run ended at 3.3.
+- Loads that alternate more slowly than every 50 s freeze the placement in some state. Faster ones [count with their mean](../bugs/alternating-loads-stay-unbalanced.md).
 - Until its first sweep, a new primary places free shards by count.
 - Workers at their maximum exchange nothing.
 - With a TTL above 45 s, an average rests on one or two reports.

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.planner;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The moving average of each shard's load. It blends the shard's present window with its previous one, so it forgets a
@@ -22,33 +23,42 @@ final class LoadAverages {
     /** The low 32 bits of the time of the last report. Only differences are used. */
     private int[] reportTimesMillis = new int[0];
 
-    /** Returns NaN if the shard has no report. */
+    /** Null until the first report. */
+    private @Nullable LoadCycles cycles;
+
+    /** Returns the mean of a {@link LoadCycles cyclic} load, and NaN if the shard has no report. */
     float getAverage(int index) {
-        return index < averages.length ? averages[index] : Float.NaN;
+        return cycles == null || index >= averages.length || Float.isNaN(averages[index])
+                ? Float.NaN
+                : cycles.selectLoad(index, averages[index]);
     }
 
     /** Takes {@code load} as that of the time since the shard's last report. Requires {@code index < shardCount}. */
     void addLoad(int index, float load, int shardCount, long nowMillis) {
+        cycles = cycles == null ? new LoadCycles() : cycles;
         if (index >= averages.length) {
             grow(shardCount);
+            cycles.grow(shardCount);
         }
         int elapsedMillis = (int) nowMillis - reportTimesMillis[index];
         reportTimesMillis[index] = (int) nowMillis;
         if (Float.isNaN(averages[index]) || elapsedMillis >= MEMORY_MILLIS) {
             averages[index] = load;
             startWindow(index);
+            cycles.resetShard(index, load);
             return;
         }
-        while (elapsedMillis > 0) {
-            int durationMillis = Math.min(elapsedMillis, WINDOW_MILLIS - coveredMillis[index]);
+        for (int remainingMillis = elapsedMillis; remainingMillis > 0; ) {
+            int durationMillis = Math.min(remainingMillis, WINDOW_MILLIS - coveredMillis[index]);
             double change = ((double) load - previousWindowLoads[index]) * durationMillis / WINDOW_MILLIS;
             averages[index] = (float) Math.clamp(averages[index] + change, 0, Float.MAX_VALUE);
             coveredMillis[index] += (char) durationMillis;
-            elapsedMillis -= durationMillis;
+            remainingMillis -= durationMillis;
             if (coveredMillis[index] == WINDOW_MILLIS) {
                 startWindow(index);
             }
         }
+        cycles.addAverage(index, averages[index], elapsedMillis);
     }
 
     private void startWindow(int index) {

@@ -90,7 +90,6 @@ class LoadBalancingPropertyTest {
     }
 
     @Test
-    @ExpectedFailure("The placement freezes under alternating loads, in a state that is not balanced for their mean")
     void meanOfAlternatingLoadsIsBalanced() {
         listSeeds().forEach(seed -> {
             startFleet(seed);

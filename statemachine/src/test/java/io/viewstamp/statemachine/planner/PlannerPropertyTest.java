@@ -35,7 +35,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the planner against requests that overtake its decisions, a full log, and view changes that lose decisions. */
+/**
+ * Runs the planner against requests that overtake its decisions, a full log, and view changes that lose decisions. The
+ * properties {@code viewstamp.firstSeed} and {@code viewstamp.seedCount} select other seeds.
+ */
 class PlannerPropertyTest {
     private static final int SESSION_COUNT = 8;
 

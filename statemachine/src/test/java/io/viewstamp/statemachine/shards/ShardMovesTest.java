@@ -83,6 +83,36 @@ class ShardMovesTest {
     }
 
     @Test
+    void returningWorkerGetsItsOwnShardsBesideOneAtItsMaximum() {
+        fleet.join(fleet.createJoin("limited").setMaxShards(2));
+        for (Member worker : fleet.start(2)) {
+            List<Integer> shards = worker.getShards();
+            worker.close();
+            fleet.runFor(BATCH_MILLIS);
+
+            Member returned = fleet.join(fleet.createJoin(worker.workerName));
+            fleet.runFor(BATCH_MILLIS);
+
+            assertThat(returned.getShards()).isEqualTo(shards);
+        }
+    }
+
+    /** The only worker in its zone is the standby of all other shards, so balancing passes most of them on. */
+    @Test
+    void standbyKeepsItsOwnShardsAfterAFailover() {
+        fleet.configure(1, 0);
+        Member standby = fleet.join(fleet.createPreparingJoin("standby").setZone("other"));
+        Member failed = fleet.start(3, fleet::createPreparingJoin).getFirst();
+        fleet.runFor(SETTLE_MILLIS);
+        List<Integer> shards = standby.getShards();
+
+        failed.close();
+        fleet.runFor(SETTLE_MILLIS);
+
+        assertThat(standby.getShards()).containsAll(shards).hasSize(fleet.shardCount / 3);
+    }
+
+    @Test
     void standbysAreRebuiltWhileAWorkerKeepsJoining() {
         fleet.shardCount = 4000;
         fleet.warmUpMillis = 200;
