@@ -177,6 +177,9 @@ public final class FeatureLevel {
     /** A worker's probation lasts until its preparations have ended. */
     public static final int PROBATION_TRIALS = 5;
 
+    /** A declined shard loses the target of an operator's move without a pin. */
+    public static final int DECLINED_MOVES = 5;
+
     /** A takeover keeps to max_moves, and one that fails leaves the order of the worker's processes as it was. */
     public static final int REVERSIBLE_TAKEOVERS = 5;
 

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.shards;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.ShardDecision;
 import io.viewstamp.statemachine.format.ShardState;
@@ -101,6 +102,9 @@ final class DecidedAssignment extends ShardAssignment {
     @Override
     protected void onResigned(Shard shard, boolean isStuck, boolean isDeclined) {
         shard.isDeclined = isDeclined;
+        if (isDeclined && shardSet.table.hasFeatureLevel(FeatureLevel.DECLINED_MOVES)) {
+            setMove(shard, 0, 0);
+        }
     }
 
     @Override

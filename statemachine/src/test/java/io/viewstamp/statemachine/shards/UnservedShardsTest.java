@@ -49,6 +49,20 @@ class UnservedShardsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declineEndsAnOperatorsMoveButNoPin(boolean isPinned) {
+        List<Member> workers = fleet.start(2);
+        int shard = workers.getFirst().getShards().getFirst();
+        fleet.manage(TestFleet.createMove(shard, "w1", isPinned));
+        fleet.runFor(BATCH_MILLIS);
+
+        workers.getLast().resignShard(shard, ShardResignReason.SHARD_RESIGN_REASON_DECLINED);
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(fleet.getOwners()).containsEntry(shard, isPinned ? "w1" : "w0");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void shardThatIsDeclinedAtEachGrantBacksOff(int workerCount) {
         List<Member> workers = fleet.start(workerCount);
