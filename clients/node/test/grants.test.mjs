@@ -112,3 +112,23 @@ test("a session drops a membership that has left", withCluster, async (context) 
     return reference.deref() === undefined;
   });
 });
+
+const expectedFailure = { ...withCluster, todo: "the renewal between the two callbacks waits for the second" };
+test("a timer and an immediate that block for 0.3 of the TTL each cost no grant", expectedFailure, async (context) => {
+  const session = await openNamespace(context).openSession(60_000);
+  const leadership = await session.campaign(createName());
+  const readMs = leaseClock.readMs.bind(leaseClock);
+  let blockedMs = 0;
+  context.mock.method(leaseClock, "readMs", () => readMs() + blockedMs);
+  await new Promise((resolve) =>
+    setTimeout(() => {
+      // The timer starts just before a renewal is due.
+      blockedMs = session.lease.period.deadline - readMs() - 35_000 + 18_000;
+      setImmediate(() => {
+        blockedMs += 18_000;
+        resolve();
+      });
+    }),
+  );
+  assert.equal(leadership.isLeader(), true);
+});

@@ -1,6 +1,7 @@
 """No cancellation, failure, other callback or thread limit delays or skips a release."""
 
 import asyncio
+import contextlib
 import sys
 import threading
 import time
@@ -349,5 +350,23 @@ def test_exception_inside_a_task_of_the_client_ends_its_session(run_test, name):
         session._lease.start_task(raise_error())
         await wait_until_async(lambda: len(listener.events) > 1)
         assert listener.events[1] == (0, "session_ended")
+
+    run_test(test)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing repeats an interrupted task")
+def test_exception_inside_the_task_of_a_release_does_not_skip_it(run_test, name, monkeypatch):
+    def raise_error(_executor, _callback):
+        monkeypatch.undo()
+        raise RuntimeError("raised by a signal handler")
+
+    async def test(namespace):
+        session, listener = await namespace.open_session(60), RecordingListener()
+        membership = await session.join_shard_set(name, 1, "w", listener)
+        await wait_until_async(lambda: listener.events)
+        monkeypatch.setattr(LoopExecutor, "execute_release", raise_error)
+        with contextlib.suppress(viewstamp.OutcomeUnknownError):
+            await membership.leave()
+        assert len(listener.events) == 2
 
     run_test(test)

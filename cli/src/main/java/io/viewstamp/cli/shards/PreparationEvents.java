@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
@@ -17,17 +16,19 @@ import java.util.function.BiConsumer;
 final class PreparationEvents {
     private record Preparation(long id, CompletableFuture<Void> answered) {}
 
+    private record LateAnswer(long id, long deadlineNanos) {}
+
     /** A preparation that has exceeded a short timeout may well take several times as long. */
     private static final Duration MIN_LATE_ANSWER_TIMEOUT = Duration.ofSeconds(60);
 
     private final long lateAnswerTimeoutNanos;
     private final BiConsumer<Integer, Long> sender;
 
-    /** By shard, until "acquired" or "discard". The event has been sent unless the shard is in {@link #lateAnswerDeadlines}. */
+    /** By shard, until "acquired" or "discard". The event has been sent unless the shard is in {@link #lateAnswers}. */
     private final Map<Integer, Preparation> preparations = new HashMap<>();
 
-    /** By shard, earliest first: until when the answer to an ended preparation is awaited. COMMAND may omit that answer. */
-    private final SequencedMap<Integer, Long> lateAnswerDeadlines = new LinkedHashMap<>();
+    /** By shard: the ended preparations whose answer is awaited. COMMAND may omit that answer. */
+    private final Map<Integer, LateAnswer> lateAnswers = new LinkedHashMap<>();
 
     private long lastId;
     private boolean repeatsIds;
@@ -42,7 +43,7 @@ final class PreparationEvents {
     CompletionStage<Void> startPreparation(int shard) {
         Preparation preparation = new Preparation(++lastId, new CompletableFuture<>());
         preparations.put(shard, preparation);
-        if (!lateAnswerDeadlines.containsKey(shard)) {
+        if (!lateAnswers.containsKey(shard)) {
             sender.accept(shard, preparation.id());
         }
         return preparation.answered();
@@ -51,21 +52,26 @@ final class PreparationEvents {
     /** Returns true if COMMAND has been sent the event of the preparation that ends. */
     boolean endPreparation(int shard, long nowNanos) {
         Preparation preparation = preparations.remove(shard);
-        if (preparation == null || lateAnswerDeadlines.containsKey(shard)) {
+        if (preparation == null || lateAnswers.containsKey(shard)) {
             return false;
         }
         if (!repeatsIds && !preparation.answered().isDone()) {
-            lateAnswerDeadlines.put(shard, nowNanos + lateAnswerTimeoutNanos);
+            lateAnswers.put(shard, new LateAnswer(preparation.id(), nowNanos + lateAnswerTimeoutNanos));
         }
         return true;
     }
 
-    void onAnswer(int shard, OptionalLong id, boolean isPrepared) {
+    void onAnswer(int shard, OptionalLong id, boolean isPrepared, long nowNanos) {
         repeatsIds |= id.isPresent();
         Preparation preparation = preparations.get(shard);
-        if (lateAnswerDeadlines.containsKey(shard)) {
+        LateAnswer lateAnswer = lateAnswers.get(shard);
+        if (lateAnswer != null) {
             stopAwaitingAnswer(shard);
+            restartLaterTimeouts(lateAnswer.id(), nowNanos);
         } else if (preparation != null && id.orElse(preparation.id()) == preparation.id()) {
+            if (!preparation.answered().isDone()) {
+                restartLaterTimeouts(preparation.id(), nowNanos);
+            }
             if (isPrepared) {
                 preparation.answered().complete(null);
             } else {
@@ -76,16 +82,23 @@ final class PreparationEvents {
         }
     }
 
+    /** COMMAND may handle one event at a time, so an answer shows progress towards all later events. */
+    private void restartLaterTimeouts(long answeredId, long nowNanos) {
+        lateAnswers.replaceAll((_, late) ->
+                late.id() > answeredId ? new LateAnswer(late.id(), nowNanos + lateAnswerTimeoutNanos) : late);
+    }
+
     /** Sends the events that need no longer wait for a late answer. */
     void sendDueEvents(long nowNanos) {
-        while (!lateAnswerDeadlines.isEmpty()
-                && (repeatsIds || nowNanos - lateAnswerDeadlines.firstEntry().getValue() >= 0)) {
-            stopAwaitingAnswer(lateAnswerDeadlines.firstEntry().getKey());
-        }
+        lateAnswers.entrySet().stream()
+                .filter(entry -> repeatsIds || nowNanos - entry.getValue().deadlineNanos() >= 0)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::stopAwaitingAnswer);
     }
 
     private void stopAwaitingAnswer(int shard) {
-        lateAnswerDeadlines.remove(shard);
+        lateAnswers.remove(shard);
         Preparation preparation = preparations.get(shard);
         if (preparation != null) {
             sender.accept(shard, preparation.id());

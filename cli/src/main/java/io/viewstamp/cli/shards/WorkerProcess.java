@@ -288,7 +288,7 @@ final class WorkerProcess {
             precedingPrepareCount--;
             restartReleaseTimeout();
         }
-        preparations.onAnswer(shard, id, isPrepared);
+        preparations.onAnswer(shard, id, isPrepared, System.nanoTime());
     }
 
     /** Ignores an answer without a request. */

@@ -18,6 +18,7 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -446,6 +447,20 @@ class ShardsTest {
             Polling.waitUntil("all releases", CommandRunner.TIMEOUT, () -> countShards("serial", "unowned") == 3);
             assertThat(releasedShards).containsExactlyInAnyOrder(0, 1, 2);
         }
+    }
+
+    @Test
+    @ExpectedFailure("A command without heartbeats that reads its input ahead is killed at the release timeout")
+    void commandThatReadsAheadGetsAWholeReleaseTimeout() throws Exception {
+        // The command handles its "acquired" event only after it has read the release, and then takes 30 s for it.
+        Process worker = startWorker("ahead --shards 1 --worker ahead --ttl 60s --release-timeout 1s", """
+                read -r _; echo read
+                read -r _; sleep 30; echo '{"event": "released", "shard": 0}'; read -r _ || true""");
+        expectLines(worker, "read");
+
+        Signal.TERM.sendToProcess(worker.pid());
+
+        assertThat(worker.waitFor()).isZero();
     }
 
     @Test

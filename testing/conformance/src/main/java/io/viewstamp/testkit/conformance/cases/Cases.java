@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.conformance.cases;
 
+import io.viewstamp.protocol.FailureCode;
 import java.time.Duration;
 import java.util.List;
 
@@ -44,7 +45,12 @@ public final class Cases {
             new Case("watch-compaction", WatchCases::checkCompaction),
             new Case("sessions", ElectionCases::checkSessions),
             new Case("elections", ElectionCases::checkElections),
-            new Case("refused-grant-stream", ElectionCases::checkRefusedGrantStream),
+            new Case(
+                    "refused-grant-stream",
+                    context -> ElectionCases.checkRefusedGrantStream(context, FailureCode.LIMIT_EXCEEDED)),
+            new Case(
+                    "denied-grant-stream",
+                    context -> ElectionCases.checkRefusedGrantStream(context, FailureCode.PERMISSION_DENIED)),
             createDelayedRenewalCase(DeadlineCases.TTL),
             new Case("retried-renewal", DeadlineCases::checkRetriedRenewal),
             new Case("retried-opening", DeadlineCases::checkRetriedOpening),
@@ -55,6 +61,11 @@ public final class Cases {
             new Case("shard-handoff", ShardCases::checkHandoff),
             new Case("shard-callback-failures", ShardCases::checkCallbackFailures),
             new Case("shard-replacement", ShardCases::checkReplacement),
+            new Case("shard-failed-first-joins", MembershipCases::checkFailedFirstJoins),
+            new Case("shard-second-set", MembershipCases::checkSecondSet),
+            new Case("shard-release-after-move", MembershipCases::checkReleaseAfterMove),
+            new Case("shard-election-names", MembershipCases::checkElectionNames),
+            new Case("shard-close-with-election", MembershipCases::checkCloseWithElection),
             new Case("shard-loads", LoadCases::checkLoads),
             new Case("shard-observation", ShardCases::checkObservation),
             new Case("shard-preparation", PreparationCases::checkPreparation),

@@ -69,7 +69,7 @@ final class ElectionCases {
         revoked.send("campaign", "election", "other", "value", "v").awaitError("session_ended", "");
     }
 
-    static void checkRefusedGrantStream(CaseContext context) {
+    static void checkRefusedGrantStream(CaseContext context, FailureCode code) {
         RecordingClient client = context.connectThroughProxy();
         AtomicInteger remainingRefusalCount = new AtomicInteger(1);
         client.getProxy().setInterceptor(new Interceptor() {
@@ -77,10 +77,7 @@ final class ElectionCases {
             public void onRequest(ProxiedConnection connection, Request request) {
                 if (request.hasWatchGrants() && remainingRefusalCount.getAndDecrement() > 0) {
                     connection.sendFailure(
-                            request.getId(),
-                            Failure.newBuilder()
-                                    .setCode(FailureCode.LIMIT_EXCEEDED)
-                                    .setMessage("too many streams"));
+                            request.getId(), Failure.newBuilder().setCode(code).setMessage("scripted refusal"));
                 } else {
                     connection.sendToNode(request);
                 }

@@ -128,13 +128,7 @@ final class PreparationCases {
         RecordingClient client = context.connect();
         Invocation session = client.openSession();
         RemoteWorker closing = new RemoteWorker(
-                client,
-                session,
-                event -> event.path("type").asText().equals("released"),
-                "prepare",
-                true,
-                "leave_timeout_ms",
-                600_000);
+                client, session, MembershipCases.hasType("released"), "prepare", true, "leave_timeout_ms", 600_000);
         closing.awaitShardCount(ALL_SHARDS);
         RemoteWorker next = join(client, _ -> false, "preparation_timeout_ms", 600_000);
         Invocation close = session.send("close");
@@ -146,12 +140,7 @@ final class PreparationCases {
                 next.getHandle().listEvents("prepare").stream()
                         .noneMatch(event -> event.path("shard").equals(shard)),
                 "the new session prepares shard=" + shard + " during its release");
-        closing.holdCallbacks(_ -> false);
-        waitUntil("the close of the old session", () -> {
-            closing.finishHeldCallbacks();
-            return close.isDone();
-        });
-        close.awaitResult();
+        MembershipCases.finishAllCallbacks(closing, close);
         next.awaitShardCount(ALL_SHARDS);
     }
 
