@@ -65,6 +65,9 @@ func (a *adapter) startCommand(c *command) completion {
 		return a.startJoin(c)
 	case "finish_callback":
 		return func() (object, error) { return nil, getObject[*worker](a, c.Target).finishCallback(c) }
+	case "leave_after_failure":
+		membership := getObject[*worker](a, c.Target).membership.Load()
+		return func() (object, error) { return nil, membership.LeaveAfterFailure(context.Background()) }
 	case "report_load":
 		err := getObject[*worker](a, c.Target).reportLoad(c)
 		return func() (object, error) { return nil, err }

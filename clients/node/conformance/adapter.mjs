@@ -208,6 +208,9 @@ const handlers = {
   finish_callback({ target, callback, fail }) {
     callbacksByMembership.get(target)[callback](fail);
   },
+  async leave_after_failure(_, membership) {
+    await membership.leave({ failed: true });
+  },
   report_load({ shard, load }, membership) {
     membership.reportLoad(shard, Number(load));
   },

@@ -290,6 +290,9 @@ class Adapter:
         listener = self.listeners[command["target"]]
         listener.running_callbacks.pop(command["callback"]).set_result(command["fail"])
 
+    async def run_leave_after_failure(self, command: Json) -> None:
+        await self.objects[command["target"]].leave_after_failure()
+
     async def run_report_load(self, command: Json) -> None:
         self.objects[command["target"]].report_load(command["shard"], float(command["load"]))
 

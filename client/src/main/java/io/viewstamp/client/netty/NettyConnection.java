@@ -23,12 +23,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class NettyConnection implements Transport.Connection {
     private static final int MAX_FRAME_BYTES = 512 * 1024 * 1024;
 
     private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
+
+    /** The host of a paused node accepts connections. After this time, a call with the default timeout can still reach another. */
+    private static final long FIRST_ADDRESS_TIMEOUT_SECONDS = 3;
 
     private static final Executor RESOLVER_EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
@@ -56,6 +61,9 @@ final class NettyConnection implements Transport.Connection {
     /** Null whenever nothing waits, so that an idle connection holds no buffer. */
     private @Nullable ByteBuf outputBuffer;
 
+    /** The frames of the handshake, while another address of the host may get them too. */
+    private @Nullable List<byte[]> repeatableFrames = new ArrayList<>(1);
+
     private boolean connected;
     private boolean flushScheduled;
     private boolean closed;
@@ -66,8 +74,31 @@ final class NettyConnection implements Transport.Connection {
         this.listener = listener;
     }
 
-    /** Resolves the host anew for every connection, and tries each of its addresses. */
+    /** Resolves the host anew for every connection. */
     void open(HostAndPort target, ChannelFactory<Channel> channelFactory, Consumer<Channel> initializer) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
+        if (literal != null) {
+            open(List.of(literal), target.port(), channelFactory, initializer);
+            return;
+        }
+        RESOLVER_EXECUTOR.execute(() -> {
+            try {
+                List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(target.host()));
+                // An address that drops packets must not be the first in every attempt.
+                Collections.shuffle(addresses);
+                eventLoop.execute(() -> open(addresses, target.port(), channelFactory, initializer));
+            } catch (UnknownHostException e) {
+                eventLoop.execute(() -> fail("unknown host " + target.host()));
+            }
+        });
+    }
+
+    /** Tries each of {@code addresses} in order. Of those that accept the connection and do not answer, it skips one. */
+    void open(
+            List<InetAddress> addresses,
+            int port,
+            ChannelFactory<Channel> channelFactory,
+            Consumer<Channel> initializer) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
                 .channelFactory(channelFactory)
@@ -79,27 +110,16 @@ final class NettyConnection implements Transport.Connection {
                         newChannel.pipeline().addLast(new FrameDecoder());
                     }
                 });
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
-        if (literal != null) {
-            connectToFirst(bootstrap, List.of(literal), target.port());
-            return;
-        }
-        RESOLVER_EXECUTOR.execute(() -> {
-            try {
-                List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(target.host()));
-                // An address that drops packets must not be the first in every attempt.
-                Collections.shuffle(addresses);
-                eventLoop.execute(() -> connectToFirst(bootstrap, addresses, target.port()));
-            } catch (UnknownHostException e) {
-                eventLoop.execute(() -> fail("unknown host " + target.host()));
-            }
-        });
+        connectToFirst(bootstrap, addresses, port);
     }
 
     @Override
     public void send(byte[] frame) {
         if (closed) {
             return;
+        }
+        if (repeatableFrames != null) {
+            repeatableFrames.add(frame);
         }
         if (outputBuffer == null) {
             outputBuffer = ByteBufAllocator.DEFAULT.ioBuffer(Math.max(1024, Integer.BYTES + frame.length));
@@ -150,12 +170,38 @@ final class NettyConnection implements Transport.Connection {
         connecting.addListener(future -> {
             if (future.isSuccess()) {
                 connected = true;
+                if (addresses.size() == 1) {
+                    repeatableFrames = null;
+                } else if (repeatableFrames != null) {
+                    eventLoop.schedule(
+                            () -> skipSilentAddress(bootstrap, addresses, port),
+                            FIRST_ADDRESS_TIMEOUT_SECONDS,
+                            TimeUnit.SECONDS);
+                }
                 listener.onConnected();
                 flushOutput();
             } else {
                 onConnectFailed(bootstrap, addresses, port, future.cause());
             }
         });
+    }
+
+    private void skipSilentAddress(Bootstrap bootstrap, List<InetAddress> addresses, int port) {
+        List<byte[]> frames = repeatableFrames;
+        Channel silentChannel = channel;
+        repeatableFrames = null;
+        if (closed || frames == null || silentChannel == null) {
+            return;
+        }
+        flushOutput();
+        connected = false;
+        channel = null;
+        silentChannel.close();
+        frames.forEach(this::send);
+        // The node may only be slow, and the other addresses may refuse the connection.
+        List<InetAddress> rotated = new ArrayList<>(addresses);
+        Collections.rotate(rotated, -1);
+        connectToFirst(bootstrap, rotated, port);
     }
 
     private void onConnectFailed(Bootstrap bootstrap, List<InetAddress> addresses, int port, Throwable cause) {
@@ -196,6 +242,11 @@ final class NettyConnection implements Transport.Connection {
     private final class FrameDecoder extends ByteToMessageDecoder {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+            if (isSkipped(context)) {
+                input.skipBytes(input.readableBytes());
+                return;
+            }
+            repeatableFrames = null;
             while (!closed && input.readableBytes() >= Integer.BYTES) {
                 int frameBytes = input.getInt(input.readerIndex());
                 if (frameBytes < 0 || frameBytes > MAX_FRAME_BYTES) {
@@ -220,6 +271,9 @@ final class NettyConnection implements Transport.Connection {
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
+            if (isSkipped(context)) {
+                return;
+            }
             SslHandler tls = context.pipeline().get(SslHandler.class);
             fail(
                     tls == null || tls.handshakeFuture().isSuccess()
@@ -229,6 +283,9 @@ final class NettyConnection implements Transport.Connection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (isSkipped(context)) {
+                return;
+            }
             Throwable origin = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
             if (origin instanceof SSLException failure && TlsFailures.isRejection(failure) && !closed) {
                 close();
@@ -238,6 +295,10 @@ final class NettyConnection implements Transport.Connection {
                 LoggerFactory.getLogger(NettyConnection.class).warn("closing {}", context.channel(), cause);
             }
             fail(describeCause(origin));
+        }
+
+        private boolean isSkipped(ChannelHandlerContext context) {
+            return !context.channel().equals(channel);
         }
     }
 }

@@ -452,10 +452,11 @@ class ShardsTest {
     @Test
     @ExpectedFailure("A command without heartbeats that reads its input ahead is killed at the release timeout")
     void commandThatReadsAheadGetsAWholeReleaseTimeout() throws Exception {
-        // The command handles its "acquired" event only after it has read the release, and then takes 30 s for it.
-        Process worker = startWorker("ahead --shards 1 --worker ahead --ttl 60s --release-timeout 1s", """
-                read -r _; echo read
-                read -r _; sleep 30; echo '{"event": "released", "shard": 0}'; read -r _ || true""");
+        // The command reads the first release, and only then handles the "acquired" events, in 0.3 s each.
+        Process worker = startWorker("ahead --shards 100 --worker ahead --ttl 60s --release-timeout 1s", """
+                for _ in {1..100}; do read -r _; done; echo read
+                read -r line; for _ in {1..100}; do sleep 0.3; done
+                while [[ $line ]]; do echo "${line/release/released}"; read -r line; done; true""");
         expectLines(worker, "read");
 
         Signal.TERM.sendToProcess(worker.pid());

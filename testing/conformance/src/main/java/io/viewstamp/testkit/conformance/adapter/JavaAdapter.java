@@ -131,6 +131,8 @@ public final class JavaAdapter {
                         id, joinShardSet(command, listeners.computeIfAbsent(id, _ -> new RemoteShardListener(events))));
             case "get_owned_shards" ->
                 completedFuture(JsonCodec.encodeOwnedShards(getTarget(command, ShardMembership.class)));
+            case "leave_after_failure" ->
+                getTarget(command, ShardMembership.class).leaveAfterFailureAsync();
             case "report_load" ->
                 completedFuture(getTarget(command, ShardMembership.class))
                         .thenAccept(membership -> membership.reportLoad(

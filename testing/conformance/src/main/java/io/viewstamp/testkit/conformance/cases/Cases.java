@@ -71,6 +71,7 @@ public final class Cases {
             new Case("shard-preparation", PreparationCases::checkPreparation),
             new Case("shard-standbys", PreparationCases::checkStandbys),
             new Case("shard-leave-timeout", PreparationCases::checkLeaveTimeout),
+            new Case("shard-failed-leave", PreparationCases::checkFailedLeave),
             new Case("shard-rejoin", PreparationCases::checkRejoin),
             new Case("shard-hung-preparation", PreparationCases::checkHungPreparation),
             new Case("shard-lifecycle", LifecycleCase::checkSequences),

@@ -123,6 +123,24 @@ final class PreparationCases {
         hung.awaitShardCount(ALL_SHARDS);
     }
 
+    static void checkFailedLeave(CaseContext context) {
+        RemoteWorker leaving = join(context.connect(), _ -> false, "leave_timeout_ms", 600_000);
+        leaving.awaitShardCount(ALL_SHARDS);
+        RemoteWorker successor =
+                join(context.connect(), PreparationCases::isPreparation, "preparation_timeout_ms", 600_000);
+        Invocation leave = leaving.getHandle().send("close");
+        awaitEvents(successor, "prepare", ALL_SHARDS);
+
+        Invocation failedLeave = leaving.getHandle().send("leave_after_failure");
+
+        leaving.awaitShardCount(0);
+        failedLeave.awaitResult();
+        leave.awaitResult();
+        successor.holdCallbacks(_ -> false);
+        successor.finishHeldCallbacks();
+        successor.awaitShardCount(ALL_SHARDS);
+    }
+
     /** No timeout elapses within the case, so only the reports of the new session can end the close of the old one. */
     static void checkRejoin(CaseContext context) {
         RecordingClient client = context.connect();
