@@ -87,6 +87,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Clients
 
+- [Open bugs of the clients that were analysed and not fixed](open-client-bugs.md)
+- [A paused node failed the first calls of a Java client whose endpoint was a name for several nodes](java-waits-for-paused-address.md)
 - [With serial callbacks, the release after a loss waited for another shard's callback](serial-loss-waits-for-callback.md)
 - [The shards behind a hung serial callback were unserved](hung-serial-callback-unserves-shards.md)
 - [Go's `OnReleased` waited for every goroutine that computed](go-release-waits-for-scheduler.md)

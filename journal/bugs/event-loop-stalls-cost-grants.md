@@ -25,4 +25,7 @@ With steps of 3 s that is 6 s, which costs the grants once if the last renewal l
 With the random offset of the due times, about one run in eight does, by calculation. A worker thread as in Python would cover it.
 It was not built: each process would pay for a second isolate, bundlers break its file, and the deadline's clock would have to agree across threads.
 
+Two ways without a thread were examined later, by reading. A pending immediate of the client would send the renewal between the two steps, but it follows the poll phase, so the response is read after both.
+Accepting that late response is safe only if nothing has seen the deadline pass, and the second step's own `isOwner` does. `grants.test.mjs` has the case as a `todo`.
+
 **Tests.** `test_stalls.py`; "a renewal after a long stall waits for its response before the next stall" in `grants.test.mjs`.

@@ -13,4 +13,4 @@
 
 **Cost.** One more timer per run of the session's timer.
 
-**Tests.** `test_exception_inside_the_deadline_timer_skips_no_release`, `test_exception_inside_a_task_of_the_client_ends_its_session`.
+**Tests.** `test_exception_inside_the_deadline_timer_skips_no_release`, `test_exception_inside_a_task_of_the_client_ends_its_session`, and the expected failure `test_exception_inside_the_task_of_a_release_does_not_skip_it`.

@@ -68,7 +68,8 @@ An independent tester ran 26 combinations of certificates and files against each
 
 ## Bugs of one client, and the other three
 
-These are the entries under "Clients" in the index of bugs. The entries about shard sets and watches in its other sections have not been compared yet.
+The first table has the entries under "Clients" in the index of bugs, and the second those of its other sections whose cause was in a client. The second list comes from a search of the entries for client code and tests, so it may lack some.
+"Its own tests" means that the suite cannot produce the trigger, and says nothing about the other three clients.
 
 | Bug | For all four clients |
 |---|---|
@@ -89,3 +90,45 @@ These are the entries under "Clients" in the index of bugs. The entries about sh
 | `start-after-leaves-range` | Not applicable: only Java's ranges have a cursor. |
 | `unpaired-surrogate-in-key`, `unpaired-surrogate-in-name` | Not applicable: the adapter protocol is UTF-8, which cannot carry one. Python and Node test a key with one. |
 | `discarded-result-hangs-client` | Not applicable: the node's bug |
+| `close-keeps-election` | `shard-close-with-election`, added |
+| `java-ends-session-at-first-refusal`, `native-clients-end-session-at-first-refusal` | `refused-grant-stream`, and `denied-grant-stream`, added |
+| `node-failed-leave-waits` | `shard-failed-leave`, added |
+| `rejoin-delays-close` | `shard-rejoin`, added |
+| `native-clients-starve-renewals` | `slow-link`, `late-acknowledgements`, `overload-delay` |
+| `client-multiplies-an-overload` | `late-acknowledgements`, `refusal-delay`, `overload-delay`, `refusing-members`. They check the rules for one client; the collapse needs thousands. |
+| `python-exit-stops-renewals` | `shard-lifecycle`, with `cancel_tasks` |
+| `python-release-waits-behind-preparations` | `shard-lifecycle`, for preparations that block. Those that compute are in the next row. |
+| `python-releases-compete-with-preparations`, `python-release-waits-for-interpreter-lock`, `go-release-waits-behind-preparations`, `go-release-waits-for-scheduler`, `node-callbacks-delay-renewals`, `asyncio-pauses-delay-acquisitions`, `python-serve-gets-no-thread` | Its own tests: these depend on CPU time and on one runtime's scheduler. |
+| `go-grants-wait-for-paced-preparations`, `grant-waits-for-unstarted-preparation` | Its own tests: the suite cannot keep a preparation from starting. Comparing the clients for the first found the second. |
+| `paused-node-blocks-shared-name`, `java-waits-for-paused-address` | Its own tests, in all four: the suite cannot change an adapter's name resolution. Comparing the clients for the first found the second. |
+| `event-loop-stalls-cost-grants` | Not applicable: Java and Go run no code of the application on the thread of their renewals. Python and Node have tests. |
+| `duplicate-acknowledgement-after-suspension` | Its own tests: the suite can pause a process, and cannot suspend its host. |
+| `session-retains-left-memberships`, `python-timed-out-calls-stay-in-memory` | Its own tests: an adapter does not report its memory. |
+| `serial-loss-waits-for-callback`, `hung-serial-callback-unserves-shards` | Not applicable: only Java has serial callbacks. |
+| `python-task-group-failure-ignored`, `python-on-lost-does-not-run` | Not applicable: asyncio's cancellation, and coroutines that need a caller. `shard-callback-failures` has ordinary failures. |
+| `python-closed-observation-answers` | Not applicable, as `python-router-keeps-stale-table` |
+| `python-ignores-keyboard-interrupt`, `python-interrupted-call-loses-result`, `python-interrupted-worker-skips-handoff`, `python-signal-ends-client-task` | Not applicable, as `python-close-in-signal-handler` |
+| `python-child-of-callback-skips-close`, `python-host-names-need-default-executor`, `python-needs-clock-boottime`, `python-thread-start-skips-release` | Not applicable: Python's forks, context variables, executors, clocks and thread pools. Java's counterpart of the last is `loss-waits-for-executor`. |
+| `namespace-denied-after-init` | No case: it was never reproduced. |
+| `open-client-bugs` | No case: the suite has no expected failures. |
+
+| Bug | For all four clients |
+|---|---|
+| `election-delivered-as-shard` | `shard-election-names`, added |
+| `campaign-resigns-shard-in-flight` | The same, for a grant that has arrived. Go, Python and Node never resign such a campaign: after an unknown outcome and a refusal they give the session up. |
+| `handoff-reported-after-move` | `shard-release-after-move`, added |
+| `refused-join-consumes-first-join`, `ended-session-consumes-first-join`, `process-replaced-by-itself` | `shard-failed-first-joins`, added |
+| `predecessor-wins-second-set`, `predecessor-displaces-successor` | `shard-second-set`, added, and `shard-replacement` |
+| `takeover-across-namespaces`, `failed-first-joins-replace-both-processes`, `failed-join-makes-next-join-first`, `pending-first-join-displaces-successor`, `refused-concurrent-join-displaces-successor` | The two cases above, within one namespace. An adapter's client has only one, and the suite's nodes are not below feature level 4. |
+| `rejoin-hides-loss`, `preparation-delays-release` | `shard-lifecycle`, `shard-rejoin` |
+| `go-acquires-after-leave` | `shard-lifecycle` has leaves beside held discards, and does not aim at that race. |
+| `late-renewals-discarded`, `late-worker-backs-off`, `regrant-loop` | `late-acknowledgements`, `passed-deadline`, `lasting-lateness` |
+| `burst-costs-leadership`, `large-responses-cost-leadership`, `large-frames-on-slow-link` | `slow-link`, in part: it has one kind of bulk transfer. |
+| `outage-never-ends-on-slow-disks`, `probe-outlasts-the-outage` | `refusing-members` and `slow-responses`, each without the other's fault |
+| `standby-reports-no-views`, `new-worker-has-no-standby` | `replaced-primary`, `stopping-node`. They set no time limit for the first standby connection. |
+| `clients-print-secrets`, `clients-refuse-valid-tls-files`, `invalid-line-hides-revocations`, `revocation-missed-beside-same-name`, `revoked-intermediate-is-accepted`, `client-accepts-revoked-node`, `open-connection-to-revoked-node` | `credentials`, `credential-files`, `certificate-chains`, `revoked-connections` |
+| `rotated-token-file-is-not-read` | Its own tests, in all four: an adapter gets a token, not its file. |
+| `queued-shards-move-unannounced`, `discarded-on-acquired`, `loss-waits-for-executor`, `run-worker-blocks-executor`, `exit-in-shard-callback` | Not applicable: Java's serial callbacks, executors and shutdown hooks |
+| `resign-in-shard-callback-blocks` | No case: an adapter's callbacks cannot call the client. The guides of Go and Node forbid it. |
+
+The eight added cases found the bug `rejoin-delays-close` again, and no new one.

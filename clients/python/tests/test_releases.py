@@ -14,7 +14,7 @@ from viewstamp import LossReason
 from viewstamp._core import clock
 from viewstamp.aio._executor import LoopExecutor
 from viewstamp.blocking import _callbacks
-from viewstamp.blocking._switch_interval import SwitchInterval
+from viewstamp.blocking._switch_interval import SwitchInterval, switch_interval
 
 EXITING_PROGRAM = """
 import asyncio, sys, viewstamp
@@ -279,12 +279,18 @@ def test_blocking_on_lost_refuses_a_coroutine_and_runs_after_the_close(client, n
     wait_until(lambda: reasons == [LossReason.RESIGNED])
 
 
-def test_near_deadline_gives_the_interpreter_lock_to_the_releases(client, name, monkeypatch):
+@pytest.fixture
+def original_interval():
+    """The client of an earlier test restores the interval shortly after its close."""
+    wait_until(lambda: not switch_interval._requesters)
+    return sys.getswitchinterval()
+
+
+def test_near_deadline_gives_the_interpreter_lock_to_the_releases(
+    original_interval, client, monkeypatch
+):
     monkeypatch.setattr(_callbacks, "_PRIORITY_SECONDS", TIMEOUT_SECONDS)
-    session, original_interval = (
-        client.get_namespace("default").open_session(60),
-        sys.getswitchinterval(),
-    )
+    session = client.get_namespace("default").open_session(60)
     lease, executor = session._delegate._lease, client._runner.executor
 
     def approach_deadline():
@@ -302,8 +308,8 @@ def test_near_deadline_gives_the_interpreter_lock_to_the_releases(client, name, 
     wait_until(lambda: sys.getswitchinterval() == original_interval)
 
 
-def test_switch_interval_of_the_application_is_kept():
-    original_interval, interval = sys.getswitchinterval(), SwitchInterval()
+def test_switch_interval_of_the_application_is_kept(original_interval):
+    interval = SwitchInterval()
     try:
         interval.shorten("a")
         interval.shorten("b")
