@@ -17,6 +17,8 @@ Two cases must not back off, and each has a test:
 **What failed.** Counting the crashes of a successor beside its live predecessor too. A backoff from the crash penalized the reinstated predecessor, and one from the next join delayed the next deploy; `WarmHandoffTest` refuses both.
 Such a loop moves shards only between the two processes of that worker.
 
+Another tester then found two faults of the fix: a successor backed off although its predecessor had kept its reserved shards, and a kill during a failed leave counted as two crashes. Both have a test now.
+
 **Cost.** A repaired worker that joins within a minute of the last crash waits about 30 s for its share. Without an instance id and an agent, a kill looks like a pause, so a loop of restarts that are slower than the TTL still moves a share at each start.
 
 **Test.** `CrashLoopTest`.

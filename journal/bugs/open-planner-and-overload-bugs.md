@@ -7,20 +7,11 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 
 | Bug | Cause | Test |
 |---|---|---|
-| A worker started during a catalog outage can block its successor | Only the namespace of the successor's first join can order a process without a number. | `TakeoverAfterCatalogOutageTest.successorReplacesAProcessThatStartedDuringTheOutage` |
 | After a trial import, `import --keep-leases` still refuses leases | [The name inherits the trial's wait.](import-after-trial-refuses-leases.md) | `ImportTest.importWithKeptLeasesGrantsLeasesAfterATrial` |
 | The balancer can undo `namespace move _catalog` | [The command records no chosen nodes.](balancer-undoes-catalog-move.md) | `MoveCommandTest.moveOfTheCatalogRecordsItsNodes` |
 | The replicas of a running import are not repaired | [A pending group has no descriptor.](import-replicas-are-not-repaired.md) | `PendingGroupRepairTest.importSurvivesTwoDiskReplacementsInTurn` |
 | An interrupted `namespace move` drops the chosen nodes | [The command makes three calls.](interrupted-move-drops-chosen-nodes.md) | `MoveCommandTest.terminatedMoveLeavesTheOldOrTheNewChosenNodes` |
-| A shard's unserved time restarts at each view change | `UnservedTimes` belongs to the planner of one view. | `UnservedTimesTest.unservedTimeOfAReservedShardContinuesInANewView` |
-| The status page does not warn of ownerless shards | `ShardSetSection` prints no count. `ClusterStatus` has none, so the cluster's page has no test. | `NamespacePageTest.countOfOwnerlessShardsPrecedesTheTable` |
-| The status page does not name a reserved shard's worker | `ShardSetSection` prints the owner, but not the assigned worker. | `NamespacePageTest.reservedShardNamesItsAbsentWorker` |
-| A resumed node can report an outage that does not exist | Probably `ClusterStatusQuery` answers from replies that timed out or became outdated in the pause. Not traced. | `ResumedNodeStatusTest.nodeThatResumesReportsNoOutage` |
 | A restored link gets no probation | `PeerRecord.computeDecayedComplaint` drops the kinds `UNREACHABLE` and `STALLED` at once, on purpose. The manual names no such exception. | `LinkProbationTest.balancerAvoidsARestoredLinkForTwoMinutes` |
-
-## Limits of the tests
-
-- The resumed node does not show in every simulated cluster. Its test tries several, and ends at the first failure.
 
 ## Bugs that no longer show
 

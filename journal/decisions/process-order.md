@@ -47,7 +47,7 @@ that it had used in an unrelated set, which the manual of 0.3.0 allows. So an id
 - One write in the catalog per process and instance id, before its first join. During an outage of the catalog that join waits 1 s.
 - Four numbers per worker in the state.
 - A successor waits for its predecessor to leave if one of them has no number and the predecessor has no set in the successor's first namespace. The guarantees list this limit.
-- Three processes, of which exactly one has no number, can be ordered in a cycle if one is a standby. This is from reading, not from a test.
+- Three processes, of which exactly one has no number, can be ordered in a cycle if one is a standby. Feature level 5 [narrows this limit and the one above](../bugs/process-order-after-catalog-outage.md).
 - A refused join now counts as the first one.
 
 ## Nodes and clients of 0.3.0

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file viewstamp/shards.proto.
  */
 export const file_viewstamp_shards: GenFile = /*@__PURE__*/
-  fileDesc("ChZ2aWV3c3RhbXAvc2hhcmRzLnByb3RvEgl2aWV3c3RhbXAiowQKE0pvaW5TaGFyZFNldFJlcXVlc3QSEQoJc2hhcmRfc2V0GAEgASgJEhMKC3NoYXJkX2NvdW50GAIgASgNEiYKB3Nlc3Npb24YAyABKAsyFS52aWV3c3RhbXAuU2Vzc2lvblJlZhINCgV2YWx1ZRgEIAEoDBITCgtpbnN0YW5jZV9pZBhQIAEoCRITCgtpbmNhcm5hdGlvbhhRIAEoAxIdChVyZWpvaW5fdGltZW91dF9taWxsaXMYUiABKAMSEwoGd2VpZ2h0GFMgASgNSACIAQESFwoKbWF4X3NoYXJkcxhUIAEoDUgBiAEBEhYKDmFjY2VwdHNfcmVzaXplGFUgASgIEh4KFnJlbGVhc2VfdGltZW91dF9taWxsaXMYViABKAMSFAoMc3RhcnRfbWljcm9zGFcgASgDEhkKEXN0YXJ0ZWRfZWxzZXdoZXJlGFggASgIEisKB3Byb2Nlc3MYWSABKAsyGi52aWV3c3RhbXAuUHJvY2Vzc0lkZW50aXR5EhQKC2hhc2hlc19rZXlzGIQCIAEoCBIXCg5oYXNoZXNfbm9fa2V5cxjYBCABKAgSEQoIcHJlcGFyZXMY8AEgASgIEiMKGnByZXBhcmF0aW9uX3RpbWVvdXRfbWlsbGlzGPEBIAEoAxINCgR6b25lGPIBIAEoCRIQCgd2ZXJzaW9uGPMBIAEoCUIJCgdfd2VpZ2h0Qg0KC19tYXhfc2hhcmRzIl8KD1Byb2Nlc3NJZGVudGl0eRIKCgJpZBgBIAEoBhIOCgZudW1iZXIYAiABKAMSGAoQc3RhcnRfZ2VuZXJhdGlvbhgDIAEoAxIWCg5wcmVkZWNlc3Nvcl9pZBgEIAEoBiJrChNTaGFyZE1lbWJlcnNoaXBJbmZvEhEKCW1lbWJlcl9pZBgBIAEoAxITCgtpbmNhcm5hdGlvbhgCIAEoAxIUCgxzdGFydF9taWNyb3MYAyABKAMSFgoOcHJlZGVjZXNzb3JfaWQYVSABKAYiYgoUTGVhdmVTaGFyZFNldFJlcXVlc3QSEQoJc2hhcmRfc2V0GAEgASgJEiYKB3Nlc3Npb24YAiABKAsyFS52aWV3c3RhbXAuU2Vzc2lvblJlZhIPCgZmYWlsZWQYqgEgASgIIp8BChNSZXNpZ25TaGFyZHNSZXF1ZXN0EhEKCXNoYXJkX3NldBgBIAEoCRImCgdzZXNzaW9uGAIgASgLMhUudmlld3N0YW1wLlNlc3Npb25SZWYSDgoGc2hhcmRzGAMgAygNEg4KBnRva2VucxgEIAMoAxItCgdyZWFzb25zGAUgAygOMhwudmlld3N0YW1wLlNoYXJkUmVzaWduUmVhc29uIlQKF0NsZWFyU3R1Y2tNZW1iZXJSZXF1ZXN0EhEKCXNoYXJkX3NldBgBIAEoCRImCgdzZXNzaW9uGAIgASgLMhUudmlld3N0YW1wLlNlc3Npb25SZWYiQQoPUHJlcGFyYXRpb25MaXN0EhEKCXNoYXJkX3NldBgBIAEoCRIOCgZzaGFyZHMYAiADKA0SCwoDaWRzGAMgAygDIskBChlSZXBvcnRQcmVwYXJhdGlvbnNSZXF1ZXN0EhEKCXNoYXJkX3NldBgBIAEoCRImCgdzZXNzaW9uGAIgASgLMhUudmlld3N0YW1wLlNlc3Npb25SZWYSPAoHcmVzdWx0cxgDIAMoCzIrLnZpZXdzdGFtcC5SZXBvcnRQcmVwYXJhdGlvbnNSZXF1ZXN0LlJlc3VsdBozCgZSZXN1bHQSDQoFc2hhcmQYASABKA0SCgoCaWQYAiABKAMSDgoGZmFpbGVkGAMgASgIImYKEFNoYXJkU2V0U2V0dGluZ3MSGgoNc3RhbmRieV9jb3VudBgBIAEoDUgAiAEBEhYKCW1heF9tb3ZlcxgCIAEoDUgBiAEBQhAKDl9zdGFuZGJ5X2NvdW50QgwKCl9tYXhfbW92ZXMiqQIKFU1hbmFnZVNoYXJkU2V0UmVxdWVzdBIRCglzaGFyZF9zZXQYASABKAkSEAoGcmVzaXplGAIgASgNSAASNQoEbW92ZRgDIAEoCzIlLnZpZXdzdGFtcC5NYW5hZ2VTaGFyZFNldFJlcXVlc3QuTW92ZUgAEg8KBXVucGluGAQgASgNSAASDwoFZHJhaW4YBSABKAlIABIQCgZyZXN1bWUYBiABKAlIABIPCgVldmljdBgHIAEoCUgAEjEKCWNvbmZpZ3VyZRjwASABKAsyGy52aWV3c3RhbXAuU2hhcmRTZXRTZXR0aW5nc0gAGjIKBE1vdmUSDQoFc2hhcmQYASABKA0SDgoGd29ya2VyGAIgASgJEgsKA3BpbhgDIAEoCEIICgZhY3Rpb24iQQoSR2V0U2hhcmRTZXRSZXF1ZXN0EhEKCXNoYXJkX3NldBgBIAEoCRIYCg93aXRoX3N0YXRpc3RpY3MYhAIgASgIIpQLCgxTaGFyZFNldEluZm8SEAoIcmV2aXNpb24YASABKAMSLwoHbWVtYmVycxgCIAMoCzIeLnZpZXdzdGFtcC5TaGFyZFNldEluZm8uTWVtYmVyEi0KBnNoYXJkcxgDIAMoCzIdLnZpZXdzdGFtcC5TaGFyZFNldEluZm8uU2hhcmQSEwoLc2hhcmRfY291bnQYUCABKA0SNgoOYWJzZW50X3dvcmtlcnMYUSADKAsyHi52aWV3c3RhbXAuU2hhcmRTZXRJbmZvLk1lbWJlchIvCgpzdGF0aXN0aWNzGIQCIAEoCzIaLnZpZXdzdGFtcC5TaGFyZFN0YXRpc3RpY3MSFAoLaGFzaGVzX2tleXMYhQIgASgIEi4KCHNldHRpbmdzGPABIAEoCzIbLnZpZXdzdGFtcC5TaGFyZFNldFNldHRpbmdzGqsECgZNZW1iZXISEgoKc2Vzc2lvbl9pZBgBIAEoAxINCgV2YWx1ZRgCIAEoDBITCgtpbnN0YW5jZV9pZBhQIAEoCRIzCgVzdGF0ZRhRIAEoDjIkLnZpZXdzdGFtcC5TaGFyZFNldEluZm8uTWVtYmVyLlN0YXRlEg4KBndlaWdodBhSIAEoDRISCgptYXhfc2hhcmRzGFMgASgNEh0KFXJlam9pbl90aW1lb3V0X21pbGxpcxhUIAEoAxIZChFvd25lZF9zaGFyZF9jb3VudBhVIAEoDRIcChRhc3NpZ25lZF9zaGFyZF9jb3VudBhWIAEoDRIVCg1mYWlsdXJlX2NvdW50GFcgASgNEhwKFGFjY2VwdGVkX3NoYXJkX2NvdW50GFggASgNEg8KB2RyYWluZWQYWSABKAgSEgoEbG9hZBiEAiABKAFIAIgBARIRCghwcmVwYXJlcxjwASABKAgSDQoEem9uZRjxASABKAkSEAoHdmVyc2lvbhjyASABKAkSHAoTc3RhbmRieV9zaGFyZF9jb3VudBjzASABKA0SHgoVcHJlcGFyaW5nX3NoYXJkX2NvdW50GPQBIAEoDSJjCgVTdGF0ZRIKCgZBQ1RJVkUQABILCgdEUkFJTkVEEAESDwoLQkFDS0lOR19PRkYQAhIJCgVTVFVDSxADEgsKB0xFQVZJTkcQBBIMCghSRVBMQUNFRBAFEgoKBkFCU0VOVBAGQgcKBV9sb2FkGp8ECgVTaGFyZBISCgpzZXNzaW9uX2lkGAEgASgDEg0KBXRva2VuGAIgASgDEhkKEXJlbGVhc2VfcmVxdWVzdGVkGAMgASgIEjIKBXN0YXRlGFAgASgOMiMudmlld3N0YW1wLlNoYXJkU2V0SW5mby5TaGFyZC5TdGF0ZRIiChVhc3NpZ25lZF93b3JrZXJfaW5kZXgYUSABKA1IAIgBARIgChNwaW5uZWRfd29ya2VyX2luZGV4GFIgASgNSAGIAQESEgoEbG9hZBiEAiABKAJIAogBARISCglvdmVyc2l6ZWQYhQIgASgIEhgKD3Vuc2VydmVkX21pbGxpcxiGAiABKAMSQAoMcHJlcGFyYXRpb25zGPABIAMoCzIpLnZpZXdzdGFtcC5TaGFyZFNldEluZm8uU2hhcmQuUHJlcGFyYXRpb24aNQoLUHJlcGFyYXRpb24SFAoMd29ya2VyX2luZGV4GAEgASgNEhAKCGNvbXBsZXRlGAIgASgIImgKBVN0YXRlEg8KC1VOU1BFQ0lGSUVEEAASCQoFT1dORUQQARINCglSRUxFQVNJTkcQAhIJCgVTVFVDSxADEg4KClVOQVNTSUdORUQQBBIMCghSRVNFUlZFRBAFEgsKB1dBSVRJTkcQBkIYChZfYXNzaWduZWRfd29ya2VyX2luZGV4QhYKFF9waW5uZWRfd29ya2VyX2luZGV4QgcKBV9sb2FkIpMBCg9TaGFyZFN0YXRpc3RpY3MSEgoKbG9hZF9yYXRpbxgBIAEoARIdChVvdmVyc2l6ZWRfc2hhcmRfY291bnQYAiABKA0SFwoPbG9hZF9tb3ZlX2NvdW50GAMgASgDEhcKD3Vuc2VydmVkX21pbGxpcxgEIAEoAxIbChNtYXhfdW5zZXJ2ZWRfbWlsbGlzGAUgASgDIqYCCg9TaGFyZFNldFN1bW1hcnkSEQoJc2hhcmRfc2V0GAEgASgJEhMKC3NoYXJkX2NvdW50GAIgASgNEhQKDG1lbWJlcl9jb3VudBgDIAEoDRIbChN1bm93bmVkX3NoYXJkX2NvdW50GAQgASgNEhwKFHJlc2VydmVkX3NoYXJkX2NvdW50GAUgASgNEh0KFXJlbGVhc2luZ19zaGFyZF9jb3VudBgGIAEoDRIZChFzdHVja19zaGFyZF9jb3VudBgHIAEoDRIaChJzdHVja19tZW1iZXJfY291bnQYCCABKA0SHgoVcHJlcGFyaW5nX3NoYXJkX2NvdW50GPABIAEoDRIkChttaXNzaW5nX3N0YW5kYnlfc2hhcmRfY291bnQY8QEgASgNIlkKFUxpc3RTaGFyZFNldHNSZXNwb25zZRIQCghyZXZpc2lvbhgBIAEoAxIuCgpzaGFyZF9zZXRzGAIgAygLMhoudmlld3N0YW1wLlNoYXJkU2V0U3VtbWFyeSJ9ChZPYnNlcnZlU2hhcmRTZXRSZXF1ZXN0EhEKCXNoYXJkX3NldBgBIAEoCRIdChRhY2NlcHRfcGFja2VkX293bmVycxigASABKAgSMQoIcG9zaXRpb24YoQEgASgLMh4udmlld3N0YW1wLlNoYXJkT3duZXJzUG9zaXRpb24iTQoTU2hhcmRPd25lcnNQb3NpdGlvbhIQCghncm91cF9pZBgBIAEoBBIQCghyZXZpc2lvbhgCIAEoAxISCgp0YWJsZV9zaXplGAMgASgNItYCChFTaGFyZE93bmVyc1VwZGF0ZRIQCghyZXZpc2lvbhgBIAEoAxITCgtzaGFyZF9jb3VudBgCIAEoDRIyCgZvd25lcnMYAyADKAsyIi52aWV3c3RhbXAuU2hhcmRPd25lcnNVcGRhdGUuT3duZXISDAoEbW9yZRgEIAEoCBI0Cg1wYWNrZWRfb3duZXJzGKABIAEoCzIcLnZpZXdzdGFtcC5QYWNrZWRTaGFyZE93bmVycxIQCgdyZXN1bWVkGKEBIAEoCBIxCghwb3NpdGlvbhiiASABKAsyHi52aWV3c3RhbXAuU2hhcmRPd25lcnNQb3NpdGlvbhpdCgVPd25lchINCgVzaGFyZBgBIAEoDRINCgV0b2tlbhgCIAEoAxISCgpzZXNzaW9uX2lkGAMgASgDEg0KBXZhbHVlGAQgASgMEhMKC2luc3RhbmNlX2lkGAUgASgJIs8BChFQYWNrZWRTaGFyZE93bmVycxI0Cgd3b3JrZXJzGAEgAygLMiMudmlld3N0YW1wLlBhY2tlZFNoYXJkT3duZXJzLldvcmtlchIUCgxzaGFyZF9kZWx0YXMYAiADKA0SFgoOd29ya2VyX251bWJlcnMYAyADKA0SFAoMdG9rZW5fZGVsdGFzGAQgAygSGkAKBldvcmtlchISCgpzZXNzaW9uX2lkGAEgASgDEg0KBXZhbHVlGAIgASgMEhMKC2luc3RhbmNlX2lkGAMgASgJKsMBChJTaGFyZFJlbGVhc2VSZWFzb24SJAogU0hBUkRfUkVMRUFTRV9SRUFTT05fVU5TUEVDSUZJRUQQABIgChxTSEFSRF9SRUxFQVNFX1JFQVNPTl9IQU5ET0ZGEAESIQodU0hBUkRfUkVMRUFTRV9SRUFTT05fUkVQTEFDRUQQAhIgChxTSEFSRF9SRUxFQVNFX1JFQVNPTl9SRU1PVkVEEAMSIAocU0hBUkRfUkVMRUFTRV9SRUFTT05fTEVBVklORxAEKtYBChFTaGFyZFJlc2lnblJlYXNvbhIjCh9TSEFSRF9SRVNJR05fUkVBU09OX1VOU1BFQ0lGSUVEEAASJwojU0hBUkRfUkVTSUdOX1JFQVNPTl9ERUFETElORV9QQVNTRUQQARImCiJTSEFSRF9SRVNJR05fUkVBU09OX0FDUVVJUkVfRkFJTEVEEAISKQolU0hBUkRfUkVTSUdOX1JFQVNPTl9SRUxFQVNFX1RJTUVEX09VVBADEiAKHFNIQVJEX1JFU0lHTl9SRUFTT05fREVDTElORUQQBEJHChVpby52aWV3c3RhbXAucHJvdG9jb2xCC1NoYXJkc1Byb3RvUAFaH3ZpZXdzdGFtcC5pby92aWV3c3RhbXAvcHJvdG9jb2xiBnByb3RvMw", [file_viewstamp_sessions]);
+  fileDesc("ChZ2aWV3c3RhbXAvc2hhcmRzLnByb3RvEgl2aWV3c3RhbXAiowQKE0pvaW5TaGFyZFNldFJlcXVlc3QSEQoJc2hhcmRfc2V0GAEgASgJEhMKC3NoYXJkX2NvdW50GAIgASgNEiYKB3Nlc3Npb24YAyABKAsyFS52aWV3c3RhbXAuU2Vzc2lvblJlZhINCgV2YWx1ZRgEIAEoDBITCgtpbnN0YW5jZV9pZBhQIAEoCRITCgtpbmNhcm5hdGlvbhhRIAEoAxIdChVyZWpvaW5fdGltZW91dF9taWxsaXMYUiABKAMSEwoGd2VpZ2h0GFMgASgNSACIAQESFwoKbWF4X3NoYXJkcxhUIAEoDUgBiAEBEhYKDmFjY2VwdHNfcmVzaXplGFUgASgIEh4KFnJlbGVhc2VfdGltZW91dF9taWxsaXMYViABKAMSFAoMc3RhcnRfbWljcm9zGFcgASgDEhkKEXN0YXJ0ZWRfZWxzZXdoZXJlGFggASgIEisKB3Byb2Nlc3MYWSABKAsyGi52aWV3c3RhbXAuUHJvY2Vzc0lkZW50aXR5EhQKC2hhc2hlc19rZXlzGIQCIAEoCBIXCg5oYXNoZXNfbm9fa2V5cxjYBCABKAgSEQoIcHJlcGFyZXMY8AEgASgIEiMKGnByZXBhcmF0aW9uX3RpbWVvdXRfbWlsbGlzGPEBIAEoAxINCgR6b25lGPIBIAEoCRIQCgd2ZXJzaW9uGPMBIAEoCUIJCgdfd2VpZ2h0Qg0KC19tYXhfc2hhcmRzIl8KD1Byb2Nlc3NJZGVudGl0eRIKCgJpZBgBIAEoBhIOCgZudW1iZXIYAiABKAMSGAoQc3RhcnRfZ2VuZXJhdGlvbhgDIAEoAxIWCg5wcmVkZWNlc3Nvcl9pZBgEIAEoBiI4ChVCb3VuZFByb2Nlc3Nlc1JlcXVlc3QSDwoHam9pbl9pZBgBIAEoAxIOCgZudW1iZXIYAiABKAMiawoTU2hhcmRNZW1iZXJzaGlwSW5mbxIRCgltZW1iZXJfaWQYASABKAMSEwoLaW5jYXJuYXRpb24YAiABKAMSFAoMc3RhcnRfbWljcm9zGAMgASgDEhYKDnByZWRlY2Vzc29yX2lkGFUgASgGImIKFExlYXZlU2hhcmRTZXRSZXF1ZXN0EhEKCXNoYXJkX3NldBgBIAEoCRImCgdzZXNzaW9uGAIgASgLMhUudmlld3N0YW1wLlNlc3Npb25SZWYSDwoGZmFpbGVkGKoBIAEoCCKfAQoTUmVzaWduU2hhcmRzUmVxdWVzdBIRCglzaGFyZF9zZXQYASABKAkSJgoHc2Vzc2lvbhgCIAEoCzIVLnZpZXdzdGFtcC5TZXNzaW9uUmVmEg4KBnNoYXJkcxgDIAMoDRIOCgZ0b2tlbnMYBCADKAMSLQoHcmVhc29ucxgFIAMoDjIcLnZpZXdzdGFtcC5TaGFyZFJlc2lnblJlYXNvbiJUChdDbGVhclN0dWNrTWVtYmVyUmVxdWVzdBIRCglzaGFyZF9zZXQYASABKAkSJgoHc2Vzc2lvbhgCIAEoCzIVLnZpZXdzdGFtcC5TZXNzaW9uUmVmIkEKD1ByZXBhcmF0aW9uTGlzdBIRCglzaGFyZF9zZXQYASABKAkSDgoGc2hhcmRzGAIgAygNEgsKA2lkcxgDIAMoAyLJAQoZUmVwb3J0UHJlcGFyYXRpb25zUmVxdWVzdBIRCglzaGFyZF9zZXQYASABKAkSJgoHc2Vzc2lvbhgCIAEoCzIVLnZpZXdzdGFtcC5TZXNzaW9uUmVmEjwKB3Jlc3VsdHMYAyADKAsyKy52aWV3c3RhbXAuUmVwb3J0UHJlcGFyYXRpb25zUmVxdWVzdC5SZXN1bHQaMwoGUmVzdWx0Eg0KBXNoYXJkGAEgASgNEgoKAmlkGAIgASgDEg4KBmZhaWxlZBgDIAEoCCJmChBTaGFyZFNldFNldHRpbmdzEhoKDXN0YW5kYnlfY291bnQYASABKA1IAIgBARIWCgltYXhfbW92ZXMYAiABKA1IAYgBAUIQCg5fc3RhbmRieV9jb3VudEIMCgpfbWF4X21vdmVzIqkCChVNYW5hZ2VTaGFyZFNldFJlcXVlc3QSEQoJc2hhcmRfc2V0GAEgASgJEhAKBnJlc2l6ZRgCIAEoDUgAEjUKBG1vdmUYAyABKAsyJS52aWV3c3RhbXAuTWFuYWdlU2hhcmRTZXRSZXF1ZXN0Lk1vdmVIABIPCgV1bnBpbhgEIAEoDUgAEg8KBWRyYWluGAUgASgJSAASEAoGcmVzdW1lGAYgASgJSAASDwoFZXZpY3QYByABKAlIABIxCgljb25maWd1cmUY8AEgASgLMhsudmlld3N0YW1wLlNoYXJkU2V0U2V0dGluZ3NIABoyCgRNb3ZlEg0KBXNoYXJkGAEgASgNEg4KBndvcmtlchgCIAEoCRILCgNwaW4YAyABKAhCCAoGYWN0aW9uIkEKEkdldFNoYXJkU2V0UmVxdWVzdBIRCglzaGFyZF9zZXQYASABKAkSGAoPd2l0aF9zdGF0aXN0aWNzGIQCIAEoCCKUCwoMU2hhcmRTZXRJbmZvEhAKCHJldmlzaW9uGAEgASgDEi8KB21lbWJlcnMYAiADKAsyHi52aWV3c3RhbXAuU2hhcmRTZXRJbmZvLk1lbWJlchItCgZzaGFyZHMYAyADKAsyHS52aWV3c3RhbXAuU2hhcmRTZXRJbmZvLlNoYXJkEhMKC3NoYXJkX2NvdW50GFAgASgNEjYKDmFic2VudF93b3JrZXJzGFEgAygLMh4udmlld3N0YW1wLlNoYXJkU2V0SW5mby5NZW1iZXISLwoKc3RhdGlzdGljcxiEAiABKAsyGi52aWV3c3RhbXAuU2hhcmRTdGF0aXN0aWNzEhQKC2hhc2hlc19rZXlzGIUCIAEoCBIuCghzZXR0aW5ncxjwASABKAsyGy52aWV3c3RhbXAuU2hhcmRTZXRTZXR0aW5ncxqrBAoGTWVtYmVyEhIKCnNlc3Npb25faWQYASABKAMSDQoFdmFsdWUYAiABKAwSEwoLaW5zdGFuY2VfaWQYUCABKAkSMwoFc3RhdGUYUSABKA4yJC52aWV3c3RhbXAuU2hhcmRTZXRJbmZvLk1lbWJlci5TdGF0ZRIOCgZ3ZWlnaHQYUiABKA0SEgoKbWF4X3NoYXJkcxhTIAEoDRIdChVyZWpvaW5fdGltZW91dF9taWxsaXMYVCABKAMSGQoRb3duZWRfc2hhcmRfY291bnQYVSABKA0SHAoUYXNzaWduZWRfc2hhcmRfY291bnQYViABKA0SFQoNZmFpbHVyZV9jb3VudBhXIAEoDRIcChRhY2NlcHRlZF9zaGFyZF9jb3VudBhYIAEoDRIPCgdkcmFpbmVkGFkgASgIEhIKBGxvYWQYhAIgASgBSACIAQESEQoIcHJlcGFyZXMY8AEgASgIEg0KBHpvbmUY8QEgASgJEhAKB3ZlcnNpb24Y8gEgASgJEhwKE3N0YW5kYnlfc2hhcmRfY291bnQY8wEgASgNEh4KFXByZXBhcmluZ19zaGFyZF9jb3VudBj0ASABKA0iYwoFU3RhdGUSCgoGQUNUSVZFEAASCwoHRFJBSU5FRBABEg8KC0JBQ0tJTkdfT0ZGEAISCQoFU1RVQ0sQAxILCgdMRUFWSU5HEAQSDAoIUkVQTEFDRUQQBRIKCgZBQlNFTlQQBkIHCgVfbG9hZBqfBAoFU2hhcmQSEgoKc2Vzc2lvbl9pZBgBIAEoAxINCgV0b2tlbhgCIAEoAxIZChFyZWxlYXNlX3JlcXVlc3RlZBgDIAEoCBIyCgVzdGF0ZRhQIAEoDjIjLnZpZXdzdGFtcC5TaGFyZFNldEluZm8uU2hhcmQuU3RhdGUSIgoVYXNzaWduZWRfd29ya2VyX2luZGV4GFEgASgNSACIAQESIAoTcGlubmVkX3dvcmtlcl9pbmRleBhSIAEoDUgBiAEBEhIKBGxvYWQYhAIgASgCSAKIAQESEgoJb3ZlcnNpemVkGIUCIAEoCBIYCg91bnNlcnZlZF9taWxsaXMYhgIgASgDEkAKDHByZXBhcmF0aW9ucxjwASADKAsyKS52aWV3c3RhbXAuU2hhcmRTZXRJbmZvLlNoYXJkLlByZXBhcmF0aW9uGjUKC1ByZXBhcmF0aW9uEhQKDHdvcmtlcl9pbmRleBgBIAEoDRIQCghjb21wbGV0ZRgCIAEoCCJoCgVTdGF0ZRIPCgtVTlNQRUNJRklFRBAAEgkKBU9XTkVEEAESDQoJUkVMRUFTSU5HEAISCQoFU1RVQ0sQAxIOCgpVTkFTU0lHTkVEEAQSDAoIUkVTRVJWRUQQBRILCgdXQUlUSU5HEAZCGAoWX2Fzc2lnbmVkX3dvcmtlcl9pbmRleEIWChRfcGlubmVkX3dvcmtlcl9pbmRleEIHCgVfbG9hZCKTAQoPU2hhcmRTdGF0aXN0aWNzEhIKCmxvYWRfcmF0aW8YASABKAESHQoVb3ZlcnNpemVkX3NoYXJkX2NvdW50GAIgASgNEhcKD2xvYWRfbW92ZV9jb3VudBgDIAEoAxIXCg91bnNlcnZlZF9taWxsaXMYBCABKAMSGwoTbWF4X3Vuc2VydmVkX21pbGxpcxgFIAEoAyKmAgoPU2hhcmRTZXRTdW1tYXJ5EhEKCXNoYXJkX3NldBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoDRIUCgxtZW1iZXJfY291bnQYAyABKA0SGwoTdW5vd25lZF9zaGFyZF9jb3VudBgEIAEoDRIcChRyZXNlcnZlZF9zaGFyZF9jb3VudBgFIAEoDRIdChVyZWxlYXNpbmdfc2hhcmRfY291bnQYBiABKA0SGQoRc3R1Y2tfc2hhcmRfY291bnQYByABKA0SGgoSc3R1Y2tfbWVtYmVyX2NvdW50GAggASgNEh4KFXByZXBhcmluZ19zaGFyZF9jb3VudBjwASABKA0SJAobbWlzc2luZ19zdGFuZGJ5X3NoYXJkX2NvdW50GPEBIAEoDSJZChVMaXN0U2hhcmRTZXRzUmVzcG9uc2USEAoIcmV2aXNpb24YASABKAMSLgoKc2hhcmRfc2V0cxgCIAMoCzIaLnZpZXdzdGFtcC5TaGFyZFNldFN1bW1hcnkifQoWT2JzZXJ2ZVNoYXJkU2V0UmVxdWVzdBIRCglzaGFyZF9zZXQYASABKAkSHQoUYWNjZXB0X3BhY2tlZF9vd25lcnMYoAEgASgIEjEKCHBvc2l0aW9uGKEBIAEoCzIeLnZpZXdzdGFtcC5TaGFyZE93bmVyc1Bvc2l0aW9uIk0KE1NoYXJkT3duZXJzUG9zaXRpb24SEAoIZ3JvdXBfaWQYASABKAQSEAoIcmV2aXNpb24YAiABKAMSEgoKdGFibGVfc2l6ZRgDIAEoDSLWAgoRU2hhcmRPd25lcnNVcGRhdGUSEAoIcmV2aXNpb24YASABKAMSEwoLc2hhcmRfY291bnQYAiABKA0SMgoGb3duZXJzGAMgAygLMiIudmlld3N0YW1wLlNoYXJkT3duZXJzVXBkYXRlLk93bmVyEgwKBG1vcmUYBCABKAgSNAoNcGFja2VkX293bmVycxigASABKAsyHC52aWV3c3RhbXAuUGFja2VkU2hhcmRPd25lcnMSEAoHcmVzdW1lZBihASABKAgSMQoIcG9zaXRpb24YogEgASgLMh4udmlld3N0YW1wLlNoYXJkT3duZXJzUG9zaXRpb24aXQoFT3duZXISDQoFc2hhcmQYASABKA0SDQoFdG9rZW4YAiABKAMSEgoKc2Vzc2lvbl9pZBgDIAEoAxINCgV2YWx1ZRgEIAEoDBITCgtpbnN0YW5jZV9pZBgFIAEoCSLPAQoRUGFja2VkU2hhcmRPd25lcnMSNAoHd29ya2VycxgBIAMoCzIjLnZpZXdzdGFtcC5QYWNrZWRTaGFyZE93bmVycy5Xb3JrZXISFAoMc2hhcmRfZGVsdGFzGAIgAygNEhYKDndvcmtlcl9udW1iZXJzGAMgAygNEhQKDHRva2VuX2RlbHRhcxgEIAMoEhpACgZXb3JrZXISEgoKc2Vzc2lvbl9pZBgBIAEoAxINCgV2YWx1ZRgCIAEoDBITCgtpbnN0YW5jZV9pZBgDIAEoCSrDAQoSU2hhcmRSZWxlYXNlUmVhc29uEiQKIFNIQVJEX1JFTEVBU0VfUkVBU09OX1VOU1BFQ0lGSUVEEAASIAocU0hBUkRfUkVMRUFTRV9SRUFTT05fSEFORE9GRhABEiEKHVNIQVJEX1JFTEVBU0VfUkVBU09OX1JFUExBQ0VEEAISIAocU0hBUkRfUkVMRUFTRV9SRUFTT05fUkVNT1ZFRBADEiAKHFNIQVJEX1JFTEVBU0VfUkVBU09OX0xFQVZJTkcQBCrWAQoRU2hhcmRSZXNpZ25SZWFzb24SIwofU0hBUkRfUkVTSUdOX1JFQVNPTl9VTlNQRUNJRklFRBAAEicKI1NIQVJEX1JFU0lHTl9SRUFTT05fREVBRExJTkVfUEFTU0VEEAESJgoiU0hBUkRfUkVTSUdOX1JFQVNPTl9BQ1FVSVJFX0ZBSUxFRBACEikKJVNIQVJEX1JFU0lHTl9SRUFTT05fUkVMRUFTRV9USU1FRF9PVVQQAxIgChxTSEFSRF9SRVNJR05fUkVBU09OX0RFQ0xJTkVEEARCRwoVaW8udmlld3N0YW1wLnByb3RvY29sQgtTaGFyZHNQcm90b1ABWh92aWV3c3RhbXAuaW8vdmlld3N0YW1wL3Byb3RvY29sYgZwcm90bzM", [file_viewstamp_sessions]);
 
 /**
  * @generated from message viewstamp.JoinShardSetRequest
@@ -159,6 +159,28 @@ export const ProcessIdentitySchema: GenMessage<ProcessIdentity> = /*@__PURE__*/
   messageDesc(file_viewstamp_shards, 1);
 
 /**
+ * @generated from message viewstamp.BoundProcessesRequest
+ */
+export type BoundProcessesRequest = Message<"viewstamp.BoundProcessesRequest"> & {
+  /**
+   * @generated from field: int64 join_id = 1;
+   */
+  joinId: bigint;
+
+  /**
+   * @generated from field: int64 number = 2;
+   */
+  number: bigint;
+};
+
+/**
+ * Describes the message viewstamp.BoundProcessesRequest.
+ * Use `create(BoundProcessesRequestSchema)` to create a new message.
+ */
+export const BoundProcessesRequestSchema: GenMessage<BoundProcessesRequest> = /*@__PURE__*/
+  messageDesc(file_viewstamp_shards, 2);
+
+/**
  * @generated from message viewstamp.ShardMembershipInfo
  */
 export type ShardMembershipInfo = Message<"viewstamp.ShardMembershipInfo"> & {
@@ -188,7 +210,7 @@ export type ShardMembershipInfo = Message<"viewstamp.ShardMembershipInfo"> & {
  * Use `create(ShardMembershipInfoSchema)` to create a new message.
  */
 export const ShardMembershipInfoSchema: GenMessage<ShardMembershipInfo> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 2);
+  messageDesc(file_viewstamp_shards, 3);
 
 /**
  * @generated from message viewstamp.LeaveShardSetRequest
@@ -215,7 +237,7 @@ export type LeaveShardSetRequest = Message<"viewstamp.LeaveShardSetRequest"> & {
  * Use `create(LeaveShardSetRequestSchema)` to create a new message.
  */
 export const LeaveShardSetRequestSchema: GenMessage<LeaveShardSetRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 3);
+  messageDesc(file_viewstamp_shards, 4);
 
 /**
  * @generated from message viewstamp.ResignShardsRequest
@@ -252,7 +274,7 @@ export type ResignShardsRequest = Message<"viewstamp.ResignShardsRequest"> & {
  * Use `create(ResignShardsRequestSchema)` to create a new message.
  */
 export const ResignShardsRequestSchema: GenMessage<ResignShardsRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 4);
+  messageDesc(file_viewstamp_shards, 5);
 
 /**
  * @generated from message viewstamp.ClearStuckMemberRequest
@@ -274,7 +296,7 @@ export type ClearStuckMemberRequest = Message<"viewstamp.ClearStuckMemberRequest
  * Use `create(ClearStuckMemberRequestSchema)` to create a new message.
  */
 export const ClearStuckMemberRequestSchema: GenMessage<ClearStuckMemberRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 5);
+  messageDesc(file_viewstamp_shards, 6);
 
 /**
  * @generated from message viewstamp.PreparationList
@@ -301,7 +323,7 @@ export type PreparationList = Message<"viewstamp.PreparationList"> & {
  * Use `create(PreparationListSchema)` to create a new message.
  */
 export const PreparationListSchema: GenMessage<PreparationList> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 6);
+  messageDesc(file_viewstamp_shards, 7);
 
 /**
  * @generated from message viewstamp.ReportPreparationsRequest
@@ -328,7 +350,7 @@ export type ReportPreparationsRequest = Message<"viewstamp.ReportPreparationsReq
  * Use `create(ReportPreparationsRequestSchema)` to create a new message.
  */
 export const ReportPreparationsRequestSchema: GenMessage<ReportPreparationsRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 7);
+  messageDesc(file_viewstamp_shards, 8);
 
 /**
  * @generated from message viewstamp.ReportPreparationsRequest.Result
@@ -355,7 +377,7 @@ export type ReportPreparationsRequest_Result = Message<"viewstamp.ReportPreparat
  * Use `create(ReportPreparationsRequest_ResultSchema)` to create a new message.
  */
 export const ReportPreparationsRequest_ResultSchema: GenMessage<ReportPreparationsRequest_Result> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 7, 0);
+  messageDesc(file_viewstamp_shards, 8, 0);
 
 /**
  * @generated from message viewstamp.ShardSetSettings
@@ -377,7 +399,7 @@ export type ShardSetSettings = Message<"viewstamp.ShardSetSettings"> & {
  * Use `create(ShardSetSettingsSchema)` to create a new message.
  */
 export const ShardSetSettingsSchema: GenMessage<ShardSetSettings> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 8);
+  messageDesc(file_viewstamp_shards, 9);
 
 /**
  * @generated from message viewstamp.ManageShardSetRequest
@@ -441,7 +463,7 @@ export type ManageShardSetRequest = Message<"viewstamp.ManageShardSetRequest"> &
  * Use `create(ManageShardSetRequestSchema)` to create a new message.
  */
 export const ManageShardSetRequestSchema: GenMessage<ManageShardSetRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 9);
+  messageDesc(file_viewstamp_shards, 10);
 
 /**
  * @generated from message viewstamp.ManageShardSetRequest.Move
@@ -468,7 +490,7 @@ export type ManageShardSetRequest_Move = Message<"viewstamp.ManageShardSetReques
  * Use `create(ManageShardSetRequest_MoveSchema)` to create a new message.
  */
 export const ManageShardSetRequest_MoveSchema: GenMessage<ManageShardSetRequest_Move> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 9, 0);
+  messageDesc(file_viewstamp_shards, 10, 0);
 
 /**
  * @generated from message viewstamp.GetShardSetRequest
@@ -490,7 +512,7 @@ export type GetShardSetRequest = Message<"viewstamp.GetShardSetRequest"> & {
  * Use `create(GetShardSetRequestSchema)` to create a new message.
  */
 export const GetShardSetRequestSchema: GenMessage<GetShardSetRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 10);
+  messageDesc(file_viewstamp_shards, 11);
 
 /**
  * @generated from message viewstamp.ShardSetInfo
@@ -542,7 +564,7 @@ export type ShardSetInfo = Message<"viewstamp.ShardSetInfo"> & {
  * Use `create(ShardSetInfoSchema)` to create a new message.
  */
 export const ShardSetInfoSchema: GenMessage<ShardSetInfo> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 11);
+  messageDesc(file_viewstamp_shards, 12);
 
 /**
  * @generated from message viewstamp.ShardSetInfo.Member
@@ -644,7 +666,7 @@ export type ShardSetInfo_Member = Message<"viewstamp.ShardSetInfo.Member"> & {
  * Use `create(ShardSetInfo_MemberSchema)` to create a new message.
  */
 export const ShardSetInfo_MemberSchema: GenMessage<ShardSetInfo_Member> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 11, 0);
+  messageDesc(file_viewstamp_shards, 12, 0);
 
 /**
  * @generated from enum viewstamp.ShardSetInfo.Member.State
@@ -690,7 +712,7 @@ export enum ShardSetInfo_Member_State {
  * Describes the enum viewstamp.ShardSetInfo.Member.State.
  */
 export const ShardSetInfo_Member_StateSchema: GenEnum<ShardSetInfo_Member_State> = /*@__PURE__*/
-  enumDesc(file_viewstamp_shards, 11, 0, 0);
+  enumDesc(file_viewstamp_shards, 12, 0, 0);
 
 /**
  * @generated from message viewstamp.ShardSetInfo.Shard
@@ -752,7 +774,7 @@ export type ShardSetInfo_Shard = Message<"viewstamp.ShardSetInfo.Shard"> & {
  * Use `create(ShardSetInfo_ShardSchema)` to create a new message.
  */
 export const ShardSetInfo_ShardSchema: GenMessage<ShardSetInfo_Shard> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 11, 1);
+  messageDesc(file_viewstamp_shards, 12, 1);
 
 /**
  * @generated from message viewstamp.ShardSetInfo.Shard.Preparation
@@ -774,7 +796,7 @@ export type ShardSetInfo_Shard_Preparation = Message<"viewstamp.ShardSetInfo.Sha
  * Use `create(ShardSetInfo_Shard_PreparationSchema)` to create a new message.
  */
 export const ShardSetInfo_Shard_PreparationSchema: GenMessage<ShardSetInfo_Shard_Preparation> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 11, 1, 0);
+  messageDesc(file_viewstamp_shards, 12, 1, 0);
 
 /**
  * @generated from enum viewstamp.ShardSetInfo.Shard.State
@@ -820,7 +842,7 @@ export enum ShardSetInfo_Shard_State {
  * Describes the enum viewstamp.ShardSetInfo.Shard.State.
  */
 export const ShardSetInfo_Shard_StateSchema: GenEnum<ShardSetInfo_Shard_State> = /*@__PURE__*/
-  enumDesc(file_viewstamp_shards, 11, 1, 0);
+  enumDesc(file_viewstamp_shards, 12, 1, 0);
 
 /**
  * @generated from message viewstamp.ShardStatistics
@@ -857,7 +879,7 @@ export type ShardStatistics = Message<"viewstamp.ShardStatistics"> & {
  * Use `create(ShardStatisticsSchema)` to create a new message.
  */
 export const ShardStatisticsSchema: GenMessage<ShardStatistics> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 12);
+  messageDesc(file_viewstamp_shards, 13);
 
 /**
  * @generated from message viewstamp.ShardSetSummary
@@ -919,7 +941,7 @@ export type ShardSetSummary = Message<"viewstamp.ShardSetSummary"> & {
  * Use `create(ShardSetSummarySchema)` to create a new message.
  */
 export const ShardSetSummarySchema: GenMessage<ShardSetSummary> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 13);
+  messageDesc(file_viewstamp_shards, 14);
 
 /**
  * @generated from message viewstamp.ListShardSetsResponse
@@ -941,7 +963,7 @@ export type ListShardSetsResponse = Message<"viewstamp.ListShardSetsResponse"> &
  * Use `create(ListShardSetsResponseSchema)` to create a new message.
  */
 export const ListShardSetsResponseSchema: GenMessage<ListShardSetsResponse> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 14);
+  messageDesc(file_viewstamp_shards, 15);
 
 /**
  * @generated from message viewstamp.ObserveShardSetRequest
@@ -968,7 +990,7 @@ export type ObserveShardSetRequest = Message<"viewstamp.ObserveShardSetRequest">
  * Use `create(ObserveShardSetRequestSchema)` to create a new message.
  */
 export const ObserveShardSetRequestSchema: GenMessage<ObserveShardSetRequest> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 15);
+  messageDesc(file_viewstamp_shards, 16);
 
 /**
  * @generated from message viewstamp.ShardOwnersPosition
@@ -995,7 +1017,7 @@ export type ShardOwnersPosition = Message<"viewstamp.ShardOwnersPosition"> & {
  * Use `create(ShardOwnersPositionSchema)` to create a new message.
  */
 export const ShardOwnersPositionSchema: GenMessage<ShardOwnersPosition> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 16);
+  messageDesc(file_viewstamp_shards, 17);
 
 /**
  * @generated from message viewstamp.ShardOwnersUpdate
@@ -1042,7 +1064,7 @@ export type ShardOwnersUpdate = Message<"viewstamp.ShardOwnersUpdate"> & {
  * Use `create(ShardOwnersUpdateSchema)` to create a new message.
  */
 export const ShardOwnersUpdateSchema: GenMessage<ShardOwnersUpdate> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 17);
+  messageDesc(file_viewstamp_shards, 18);
 
 /**
  * @generated from message viewstamp.ShardOwnersUpdate.Owner
@@ -1079,7 +1101,7 @@ export type ShardOwnersUpdate_Owner = Message<"viewstamp.ShardOwnersUpdate.Owner
  * Use `create(ShardOwnersUpdate_OwnerSchema)` to create a new message.
  */
 export const ShardOwnersUpdate_OwnerSchema: GenMessage<ShardOwnersUpdate_Owner> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 17, 0);
+  messageDesc(file_viewstamp_shards, 18, 0);
 
 /**
  * @generated from message viewstamp.PackedShardOwners
@@ -1111,7 +1133,7 @@ export type PackedShardOwners = Message<"viewstamp.PackedShardOwners"> & {
  * Use `create(PackedShardOwnersSchema)` to create a new message.
  */
 export const PackedShardOwnersSchema: GenMessage<PackedShardOwners> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 18);
+  messageDesc(file_viewstamp_shards, 19);
 
 /**
  * @generated from message viewstamp.PackedShardOwners.Worker
@@ -1138,7 +1160,7 @@ export type PackedShardOwners_Worker = Message<"viewstamp.PackedShardOwners.Work
  * Use `create(PackedShardOwners_WorkerSchema)` to create a new message.
  */
 export const PackedShardOwners_WorkerSchema: GenMessage<PackedShardOwners_Worker> = /*@__PURE__*/
-  messageDesc(file_viewstamp_shards, 18, 0);
+  messageDesc(file_viewstamp_shards, 19, 0);
 
 /**
  * @generated from enum viewstamp.ShardReleaseReason

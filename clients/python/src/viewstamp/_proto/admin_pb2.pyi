@@ -421,7 +421,7 @@ class ResourceUsage(_message.Message):
     def __init__(self, resource: _Optional[str] = ..., used: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class NamespaceStatus(_message.Message):
-    __slots__ = ("name", "group_id", "epoch", "view", "primary", "members", "serving", "stored_bytes", "quota_bytes", "deleting", "waiting_for", "remedy", "notices", "repair_blocked_by", "feature_level", "requests_per_second", "lock_wait")
+    __slots__ = ("name", "group_id", "epoch", "view", "primary", "members", "serving", "stored_bytes", "quota_bytes", "deleting", "waiting_for", "remedy", "notices", "repair_blocked_by", "feature_level", "requests_per_second", "lock_wait", "unowned_shard_count")
     NAME_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -439,6 +439,7 @@ class NamespaceStatus(_message.Message):
     FEATURE_LEVEL_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
+    UNOWNED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     name: str
     group_id: int
     epoch: int
@@ -456,7 +457,8 @@ class NamespaceStatus(_message.Message):
     feature_level: int
     requests_per_second: int
     lock_wait: _lifecycle_pb2.LockWaitInfo
-    def __init__(self, name: _Optional[str] = ..., group_id: _Optional[int] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., primary: _Optional[str] = ..., members: _Optional[_Iterable[_Union[MemberStatus, _Mapping]]] = ..., serving: bool = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., deleting: bool = ..., waiting_for: _Optional[str] = ..., remedy: _Optional[str] = ..., notices: _Optional[_Iterable[str]] = ..., repair_blocked_by: _Optional[str] = ..., feature_level: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitInfo, _Mapping]] = ...) -> None: ...
+    unowned_shard_count: int
+    def __init__(self, name: _Optional[str] = ..., group_id: _Optional[int] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., primary: _Optional[str] = ..., members: _Optional[_Iterable[_Union[MemberStatus, _Mapping]]] = ..., serving: bool = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., deleting: bool = ..., waiting_for: _Optional[str] = ..., remedy: _Optional[str] = ..., notices: _Optional[_Iterable[str]] = ..., repair_blocked_by: _Optional[str] = ..., feature_level: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitInfo, _Mapping]] = ..., unowned_shard_count: _Optional[int] = ...) -> None: ...
 
 class MemberStatus(_message.Message):
     __slots__ = ("node", "status", "op_number", "commit_number", "epoch", "view", "loading")

@@ -161,7 +161,7 @@ class SetQuotaRequest(_message.Message):
     def __init__(self, quota_bytes: _Optional[int] = ...) -> None: ...
 
 class NamespaceInfo(_message.Message):
-    __slots__ = ("lifecycle", "revision", "compact_revision", "key_count", "stored_bytes", "quota_bytes", "session_count", "longest_grant_ttl_millis", "shard_sets", "shard_totals", "shard_statistics", "feature_level", "settings_version", "longest_ttl_millis", "lock_wait", "longest_key_ttl_millis", "longest_election_ttl_millis", "group_id", "configuration")
+    __slots__ = ("lifecycle", "revision", "compact_revision", "key_count", "stored_bytes", "quota_bytes", "session_count", "longest_grant_ttl_millis", "shard_sets", "shard_totals", "shard_statistics", "feature_level", "settings_version", "longest_ttl_millis", "lock_wait", "longest_key_ttl_millis", "longest_election_ttl_millis", "group_id", "configuration", "unbounded_join_id")
     class Lifecycle(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         CREATED: _ClassVar[NamespaceInfo.Lifecycle]
@@ -189,6 +189,7 @@ class NamespaceInfo(_message.Message):
     LONGEST_ELECTION_TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_FIELD_NUMBER: _ClassVar[int]
+    UNBOUNDED_JOIN_ID_FIELD_NUMBER: _ClassVar[int]
     lifecycle: NamespaceInfo.Lifecycle
     revision: int
     compact_revision: int
@@ -208,4 +209,5 @@ class NamespaceInfo(_message.Message):
     longest_election_ttl_millis: int
     group_id: int
     configuration: NamespaceConfiguration
-    def __init__(self, lifecycle: _Optional[_Union[NamespaceInfo.Lifecycle, str]] = ..., revision: _Optional[int] = ..., compact_revision: _Optional[int] = ..., key_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., session_count: _Optional[int] = ..., longest_grant_ttl_millis: _Optional[int] = ..., shard_sets: _Optional[_Iterable[str]] = ..., shard_totals: _Optional[_Union[_shards_pb2.ShardSetSummary, _Mapping]] = ..., shard_statistics: _Optional[_Union[_shards_pb2.ShardStatistics, _Mapping]] = ..., feature_level: _Optional[int] = ..., settings_version: _Optional[int] = ..., longest_ttl_millis: _Optional[int] = ..., lock_wait: _Optional[_Union[LockWaitInfo, _Mapping]] = ..., longest_key_ttl_millis: _Optional[int] = ..., longest_election_ttl_millis: _Optional[int] = ..., group_id: _Optional[int] = ..., configuration: _Optional[_Union[NamespaceConfiguration, _Mapping]] = ...) -> None: ...
+    unbounded_join_id: int
+    def __init__(self, lifecycle: _Optional[_Union[NamespaceInfo.Lifecycle, str]] = ..., revision: _Optional[int] = ..., compact_revision: _Optional[int] = ..., key_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., quota_bytes: _Optional[int] = ..., session_count: _Optional[int] = ..., longest_grant_ttl_millis: _Optional[int] = ..., shard_sets: _Optional[_Iterable[str]] = ..., shard_totals: _Optional[_Union[_shards_pb2.ShardSetSummary, _Mapping]] = ..., shard_statistics: _Optional[_Union[_shards_pb2.ShardStatistics, _Mapping]] = ..., feature_level: _Optional[int] = ..., settings_version: _Optional[int] = ..., longest_ttl_millis: _Optional[int] = ..., lock_wait: _Optional[_Union[LockWaitInfo, _Mapping]] = ..., longest_key_ttl_millis: _Optional[int] = ..., longest_election_ttl_millis: _Optional[int] = ..., group_id: _Optional[int] = ..., configuration: _Optional[_Union[NamespaceConfiguration, _Mapping]] = ..., unbounded_join_id: _Optional[int] = ...) -> None: ...

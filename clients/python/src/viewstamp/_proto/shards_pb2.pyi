@@ -89,6 +89,14 @@ class ProcessIdentity(_message.Message):
     predecessor_id: int
     def __init__(self, id: _Optional[int] = ..., number: _Optional[int] = ..., start_generation: _Optional[int] = ..., predecessor_id: _Optional[int] = ...) -> None: ...
 
+class BoundProcessesRequest(_message.Message):
+    __slots__ = ("join_id", "number")
+    JOIN_ID_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    join_id: int
+    number: int
+    def __init__(self, join_id: _Optional[int] = ..., number: _Optional[int] = ...) -> None: ...
+
 class ShardMembershipInfo(_message.Message):
     __slots__ = ("member_id", "incarnation", "start_micros", "predecessor_id")
     MEMBER_ID_FIELD_NUMBER: _ClassVar[int]

@@ -27,6 +27,7 @@ final class ClusterPage {
 
     private static final Comparator<NamespaceStatus> HEALTH_ORDER = Comparator.comparing(NamespaceStatus::getServing)
             .thenComparing(ClusterPage::isHealthy)
+            .thenComparing(group -> group.getUnownedShardCount() == 0)
             .thenComparing(group -> !Usage.ofQuota(group).isHigh());
 
     private ClusterPage() {}
@@ -140,6 +141,11 @@ final class ClusterPage {
                 html.append("<td><span class='tag bad'>not serving</span>");
             } else {
                 html.append(isHealthy(group) ? "<td>serving" : "<td><span class='tag warning'>degraded</span>");
+                if (group.getUnownedShardCount() > 0) {
+                    html.append(
+                            " <span class='tag warning'>{}</span>",
+                            Html.formatCount(group.getUnownedShardCount(), "unowned shard"));
+                }
             }
             html.append("<td class='text'>");
             group.getMembersList().forEach(member -> appendMember(html, member, group.getPrimary()));

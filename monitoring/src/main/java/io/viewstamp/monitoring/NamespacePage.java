@@ -43,6 +43,7 @@ final class NamespacePage {
             html.append("<p>This namespace is being deleted. Its name is free once its grants have expired.</p>");
         }
         Outage.of(status, List.of(group)).listProblems().forEach(problem -> problem.appendTo(html));
+        Problem.listShardProblems(List.of(group)).forEach(problem -> problem.appendTo(html));
         appendMembers(html, group);
         switch (result) {
             case NamespaceReader.Contents contents -> {

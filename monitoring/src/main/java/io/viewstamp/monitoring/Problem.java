@@ -7,6 +7,7 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -38,6 +39,7 @@ record Problem(boolean outage, String title, String explanation, List<String> co
         List<NamespaceStatus> groups = listGroups(status);
         Outage outage = Outage.of(status, groups);
         List<Problem> problems = new ArrayList<>(outage.listProblems());
+        problems.addAll(listShardProblems(groups));
         Set<String> absentNodes = outage.getAbsentNodes();
         List<NamespaceStatus> servingGroups =
                 groups.stream().filter(NamespaceStatus::getServing).toList();
@@ -65,6 +67,29 @@ record Problem(boolean outage, String title, String explanation, List<String> co
                         status.hasCatalog() ? Stream.of(status.getCatalog()) : Stream.empty(),
                         status.getNamespacesList().stream())
                 .toList();
+    }
+
+    /** Returns one problem for the shards without an owner in {@code groups}, if there are any. */
+    static List<Problem> listShardProblems(List<NamespaceStatus> groups) {
+        List<NamespaceStatus> affected = groups.stream()
+                .filter(group -> group.getServing() && group.getUnownedShardCount() > 0)
+                .sorted(Comparator.comparingInt(NamespaceStatus::getUnownedShardCount)
+                        .reversed())
+                .toList();
+        if (affected.isEmpty()) {
+            return List.of();
+        }
+        long shardCount = affected.stream()
+                .mapToLong(NamespaceStatus::getUnownedShardCount)
+                .sum();
+        return List.of(new Problem(
+                false,
+                Html.formatCount(shardCount, "shard") + " without an owner: " + formatGroupNames(affected),
+                "Nobody serves them. Start the absent workers, or add capacity. To see the count of each set:",
+                affected.stream()
+                        .limit(MAX_LISTED_NAME_COUNT)
+                        .map(group -> "viewstamp shards list --namespace " + group.getName())
+                        .toList()));
     }
 
     private static void addBudgetProblems(List<Problem> problems, List<NodeStatus> nodes) {

@@ -6,6 +6,7 @@ import io.viewstamp.client.ShardSetStatus.Shard;
 import io.viewstamp.client.ShardSetStatus.ShardState;
 import io.viewstamp.client.ShardSetStatus.Worker;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.stream.Collectors;
@@ -25,8 +26,18 @@ final class ShardSetSection {
                         " The busiest worker has {} times its share of the load, after {}.",
                         String.format(Locale.ROOT, "%.2f", ratio),
                         Html.formatCount(statistics.loadMoveCount(), "move")));
+        html.append("</p>");
+        long unownedCount =
+                status.shards().stream().filter(shard -> shard.token() == 0).count();
+        if (unownedCount > 0) {
+            new Problem(
+                            false,
+                            Html.formatCount(unownedCount, "shard") + " of " + name + " without an owner",
+                            "The table lists them first.")
+                    .appendTo(html);
+        }
         html.append(
-                "</p><div class='scroll'><table><caption>{}: {}, {}</caption><tr><th class='number'>Shard<th>Owner<th>State"
+                "<div class='scroll'><table><caption>{}: {}, {}</caption><tr><th class='number'>Shard<th>Owner<th>State<th>Assigned to"
                         + "<th class='number'>Token<th>Standbys<th class='number'>Load<th class='number'>Unserved",
                 name,
                 Html.formatCount(status.shards().size(), "shard"),
@@ -35,19 +46,30 @@ final class ShardSetSection {
                                 .filter(worker -> worker.sessionId() != 0)
                                 .count(),
                         "worker"));
-        status.shards().forEach(shard -> appendShard(html, shard));
+        status.shards().stream()
+                .sorted(Comparator.comparing((Shard shard) -> shard.token() != 0)
+                        .thenComparing(shard -> !hasProblem(shard)))
+                .forEach(shard -> appendShard(html, shard));
         html.append("</table></div>");
     }
 
+    private static boolean hasProblem(Shard shard) {
+        return shard.token() == 0 || shard.state() == ShardState.STUCK || shard.oversized();
+    }
+
     private static void appendShard(Html html, Shard shard) {
-        boolean hasProblem = shard.token() == 0 || shard.state() == ShardState.STUCK || shard.oversized();
         html.append(
-                "<tr class='{}'><td class='number'>{}<td class='text'>{}<td>{}<td class='number'>{}<td class='text'>{}"
+                "<tr class='{}'><td class='number'>{}<td class='text'>{}<td>{}<td><span class='name'>{}</span><td class='number'>{}<td class='text'>{}"
                         + "<td class='number'>{}<td class='number'>{}",
-                hasProblem ? "warning" : "",
+                hasProblem(shard) ? "warning" : "",
                 shard.index(),
                 shard.owner().map(ShardSetSection::formatWorker).orElse(""),
                 shard.state().name().toLowerCase(Locale.ROOT) + (shard.oversized() ? ", oversized" : ""),
+                shard.assignedWorker().equals(shard.owner())
+                        ? ""
+                        : shard.assignedWorker()
+                                .map(ShardSetSection::formatWorker)
+                                .orElse(""),
                 shard.token() == 0 ? "" : Long.toString(shard.token()),
                 shard.standbys().stream().map(ShardSetSection::formatWorker).collect(Collectors.joining(", ")),
                 formatLoad(shard.load()),

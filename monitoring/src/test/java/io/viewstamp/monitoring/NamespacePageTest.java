@@ -8,7 +8,7 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.ShardSetInfo;
-import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a namespace's page says about shards without an owner. */
@@ -24,7 +24,6 @@ class NamespacePageTest {
     }
 
     @Test
-    @ExpectedFailure("The page has no count of the shards without an owner")
     void countOfOwnerlessShardsPrecedesTheTable() {
         shardSet.addMembersBuilder().setSessionId(1);
         for (int index = 0; index < 1000; index++) {
@@ -39,10 +38,26 @@ class NamespacePageTest {
 
         assertThat(page.substring(page.indexOf("<h1>"), page.indexOf(">Shard<")))
                 .contains("763");
+        assertThat(page.indexOf("<td class='number'>999<")).isLessThan(page.indexOf("<td class='number'>0<"));
     }
 
     @Test
-    @ExpectedFailure("The page names only the owner of a shard")
+    void bothPagesWarnOfOwnerlessShardsBeforeTheirFirstTable() {
+        NamespaceStatus.Builder serving = NamespaceStatus.newBuilder().setServing(true);
+        ClusterStatus status = ClusterStatus.newBuilder()
+                .setCatalog(serving.setName("_catalog"))
+                .addNamespaces(serving.setName("orders").setUnownedShardCount(1276))
+                .build();
+
+        assertThat(List.of(
+                        ClusterPage.renderPage(status, List.of(), ""),
+                        NamespacePage.renderPage(status, status.getNamespaces(0), new NamespaceReader.Unavailable(""))))
+                .allSatisfy(page -> assertThat(page.substring(0, page.indexOf("<h2>")))
+                        .contains("1276 shards without an owner: orders")
+                        .doesNotContain("healthy"));
+    }
+
+    @Test
     void reservedShardNamesItsAbsentWorker() {
         shardSet.addAbsentWorkersBuilder()
                 .setState(ShardSetInfo.Member.State.ABSENT)

@@ -32,6 +32,9 @@ public final class FeatureGate {
         if (command.hasReportPreparations() || command.getManageShardSet().hasConfigure()) {
             level = Math.max(level, FeatureLevel.SHARD_PREPARATIONS);
         }
+        if (command.hasBoundProcesses()) {
+            level = Math.max(level, FeatureLevel.PROCESS_BOUNDS);
+        }
         if (command.hasResignShards()) {
             level = Math.max(level, FeatureLevel.BATCHED_RESIGNATIONS);
         }

@@ -183,10 +183,13 @@ public final class FeatureLevel {
     /** A takeover keeps to max_moves, and one that fails leaves the order of the worker's processes as it was. */
     public static final int REVERSIBLE_TAKEOVERS = 5;
 
+    /** The entry unserved_times. */
+    public static final int UNSERVED_TIMES = 5;
+
     /** A worker also backs off if it is absent between its crashes. */
     public static final int ABSENT_CRASH_LOOPS = 5;
 
-    /** A worker keeps the bounds that order its process against one without a number. */
+    /** A worker keeps the bounds that order its process against one without a number; the command bound_processes. */
     public static final int PROCESS_BOUNDS = 5;
 
     /** The command resign_shards. A shard that is resigned for its deadline is granted again by the same entry. */

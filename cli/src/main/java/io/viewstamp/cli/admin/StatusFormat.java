@@ -72,6 +72,10 @@ final class StatusFormat {
                 .filter(group -> !group.getRepairBlockedBy().isEmpty())
                 .forEach(group -> sections.add(Text.escapeControls(
                         group.getName() + " cannot replace a member: " + group.getRepairBlockedBy())));
+        groups.stream()
+                .filter(group -> group.getUnownedShardCount() > 0)
+                .forEach(group -> sections.add(
+                        group.getName() + " has shards without an owner: " + group.getUnownedShardCount()));
         groups.stream().filter(NamespaceStatus::hasLockWait).forEach(group -> sections.add(formatLockWait(group)));
         for (NamespaceStatus group : groups) {
             group.getNoticesList().forEach(notice -> sections.add(Text.escapeControls(group.getName() + " " + notice)));
@@ -216,6 +220,7 @@ final class StatusFormat {
                 .put("quota_bytes", group.getQuotaBytes() == 0 ? null : Long.valueOf(group.getQuotaBytes()))
                 .put("stored_bytes", group.getStoredBytes())
                 .put("requests_per_second", group.getRequestsPerSecond())
+                .put("unowned_shard_count", group.getUnownedShardCount())
                 .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))
                 .put("waiting_for", emptyToNull(group.getWaitingFor()))
                 .put("remedy", emptyToNull(group.getRemedy()));

@@ -19,6 +19,7 @@ import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.HealthVerdicts;
+import io.viewstamp.server.api.LocalReports.ReplicaChange;
 import io.viewstamp.server.api.NodeHealth;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.PeerDisk;
@@ -28,6 +29,7 @@ import io.viewstamp.server.control.catalog.CatalogAcceptor;
 import io.viewstamp.server.control.catalog.CatalogClient;
 import io.viewstamp.server.control.catalog.CatalogHost;
 import io.viewstamp.server.control.catalog.GroupStarter;
+import io.viewstamp.server.control.catalog.ProcessBounder;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
@@ -57,6 +59,7 @@ public final class ClusterController implements ControlPlane {
     private final CallHandler callHandler;
     private final RequestHandler requestHandler;
     private final ControlContext context;
+    private final ProcessBounder processBounder;
     private final Map<String, String> addressesByNode = new HashMap<>();
 
     public ClusterController(NodeIdentity identity, DataPlane dataPlane) {
@@ -72,8 +75,10 @@ public final class ClusterController implements ControlPlane {
                 identity.seeds(),
                 identity.replacementTimeout());
         this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());
-        this.manager = new GossipManager(settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane));
+        this.manager = new GossipManager(
+                settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane, this::onChangeCollected));
         this.context = new ControlContext(identity, manager, scheduler, rpc);
+        this.processBounder = new ProcessBounder(context);
         GroupStarter starter = new GroupStarter(context, dataPlane);
         this.acceptor = new CatalogAcceptor(context, dataPlane);
         this.suspensions = new GroupSuspensions(
@@ -122,6 +127,16 @@ public final class ClusterController implements ControlPlane {
         manager.onReplicaChanged(ReplicaAdapter.toLocalReplica(replica));
         suspensions.onReplicaChanged(replica);
         catalogHost.onReplicaChanged(replica);
+        processBounder.onReplicaChanged(replica);
+    }
+
+    private void onChangeCollected(ReplicaChange change) {
+        HostedReplica replica = change.replica();
+        if (replica == null) {
+            processBounder.onReplicaRemoved(change.groupId());
+        } else {
+            processBounder.onReplicaChanged(replica);
+        }
     }
 
     @Override

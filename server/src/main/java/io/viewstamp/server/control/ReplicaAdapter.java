@@ -26,9 +26,12 @@ final class ReplicaAdapter implements ReplicaController {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaAdapter.class);
 
     private final DataPlane dataPlane;
+    private final Consumer<ReplicaChange> changeListener;
     private final Set<Long> undecodableGroupIds = new HashSet<>();
 
-    ReplicaAdapter(DataPlane dataPlane) {
+    /** {@code changeListener} gets each change that the manager collects. */
+    ReplicaAdapter(DataPlane dataPlane, Consumer<ReplicaChange> changeListener) {
+        this.changeListener = changeListener;
         this.dataPlane = dataPlane;
     }
 
@@ -143,7 +146,12 @@ final class ReplicaAdapter implements ReplicaController {
 
     @Override
     public void collectChanges(Consumer<Changes> onChanges, Runnable onDone) {
-        dataPlane.collectChanges(changes -> onChanges.accept(toChanges(changes)), onDone);
+        dataPlane.collectChanges(
+                changes -> {
+                    changes.forEach(changeListener);
+                    onChanges.accept(toChanges(changes));
+                },
+                onDone);
     }
 
     private static Changes toChanges(List<ReplicaChange> changes) {

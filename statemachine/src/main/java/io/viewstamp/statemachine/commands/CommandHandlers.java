@@ -14,6 +14,7 @@ public final class CommandHandlers {
             new SessionCommands(),
             new ElectionCommands(),
             new ShardCommands(),
+            new ProcessCommands(),
             new SettingsCommands(),
             new LockWaitCommands(),
             new LifecycleCommands(),

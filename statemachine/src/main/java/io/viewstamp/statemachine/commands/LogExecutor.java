@@ -202,6 +202,7 @@ public final class LogExecutor {
                 state.shardSets.timers.applyProgress(entry.getTimerProgress());
             }
             case SHARD_PLAN -> state.shardSets.applyPlan(entry.getShardPlan(), opNumber);
+            case UNSERVED_TIMES -> state.shardSets.applyUnservedTimes(entry.getUnservedTimes());
             case ADVANCE_REVISION -> state.keys.commit(true);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > state.keys.getCompactRevision()) {

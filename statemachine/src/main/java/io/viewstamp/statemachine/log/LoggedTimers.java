@@ -36,6 +36,7 @@ public final class LoggedTimers {
     }
 
     private final TreeMap<Long, Timer> timers = new TreeMap<>();
+    public final LoggedClock clock = new LoggedClock();
     public long lastId;
 
     /** Not replicated: the timers up to this id have their deadline. */
@@ -92,6 +93,9 @@ public final class LoggedTimers {
 
     /** Gives every new timer its deadline on this replica's clock, and advances those that it started later than the primary. */
     public void setDeadlines(ServiceContext context) {
+        if (clock.needsLocalTime()) {
+            clock.setLocalTime(context.getNanoTime());
+        }
         if (lastScheduledId != lastId || hasNewProgress) {
             long nowNanos = context.getNanoTime();
             for (Timer timer : getTimersAfter(hasNewProgress ? 0 : lastScheduledId)) {

@@ -112,6 +112,7 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setSettingsVersion(settingsVersion.getVersion())
                 .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
+                .setUnboundedJoinId(shardSets.unnumberedProcesses.getUnboundedJoinId())
                 .addAllShardSets(shardSets.getNames());
         HolderReport.addFields(this, info);
         if (!Configurations.isEmpty(configuration)) {

@@ -50,6 +50,9 @@ public final class PlanScheduler implements ShardSetObserver {
     /** Ends a round on a coarse or simulated clock too. */
     private static final int MAX_STEPS_PER_ROUND = 16;
 
+    /** Enough to fill {@link #MAX_PENDING_DECISIONS} between two long entries. */
+    private static final int MAX_POSTPONED_ROUNDS = MAX_PENDING_DECISIONS / MAX_DECISIONS_PER_ENTRY;
+
     /** An overload can last for ever, so a pause of moves ends after this time. */
     static final long MAX_PAUSE_MILLIS = 60_000;
 
@@ -67,6 +70,7 @@ public final class PlanScheduler implements ShardSetObserver {
     private final NamespaceState state;
     private final LogWriter log;
     private final SessionTimers sessionTimers;
+    private final UnservedTimeWriter timeWriter;
     private final NamespaceLoads loads = new NamespaceLoads();
     private final Map<ManagedShardSet, SetFollower> followers = new HashMap<>();
 
@@ -94,6 +98,9 @@ public final class PlanScheduler implements ShardSetObserver {
     private boolean isRoundScheduled;
     private boolean isStopped;
 
+    /** A round has met an unfinished entry. Consecutive long entries leave no tick or iteration end between them. */
+    private boolean isRoundPostponed;
+
     /** A shard that has changed since the last scheduled round has no owner. */
     private boolean hasFreeShard;
 
@@ -101,6 +108,7 @@ public final class PlanScheduler implements ShardSetObserver {
         this.context = context;
         this.state = state;
         this.log = log;
+        this.timeWriter = new UnservedTimeWriter(log);
         this.sessionTimers = sessionTimers;
     }
 
@@ -134,6 +142,7 @@ public final class PlanScheduler implements ShardSetObserver {
             follower.planner.close();
             follower.addStatistics(droppedStatistics, getNowMillis());
             droppedStatistics.clearLoadRatio().clearOversizedShardCount().clearMaxUnservedMillis();
+            timeWriter.removeSet(follower);
             changedSets.remove(follower);
             dueSets.remove(follower);
             waitingSets.remove(follower);
@@ -142,7 +151,7 @@ public final class PlanScheduler implements ShardSetObserver {
     }
 
     private SetFollower markChanged(ManagedShardSet shardSet) {
-        SetFollower follower = followers.computeIfAbsent(shardSet, _ -> new SetFollower(shardSet, loads));
+        SetFollower follower = followers.computeIfAbsent(shardSet, _ -> new SetFollower(shardSet, loads, timeWriter));
         changedSets.add(follower);
         return follower;
     }
@@ -160,6 +169,12 @@ public final class PlanScheduler implements ShardSetObserver {
             }
         }
         startIfEnabled();
+        for (int count = 0;
+                isRoundPostponed && count < MAX_POSTPONED_ROUNDS && (hasWork() || rejectedPlan != null);
+                count++) {
+            runRound();
+        }
+        isRoundPostponed = false;
         if (hasWork() && !isRoundScheduled) {
             isRoundScheduled = true;
             context.runAtIterationEnd(this::runRoundOrDefer);
@@ -244,6 +259,9 @@ public final class PlanScheduler implements ShardSetObserver {
         if (!isRoundScheduled) {
             runRound();
         }
+        if (state.hasFeatureLevel(FeatureLevel.UNSERVED_TIMES)) {
+            timeWriter.writeIfDue(nowMillis);
+        }
     }
 
     public long getTickDelayMillis() {
@@ -251,14 +269,12 @@ public final class PlanScheduler implements ShardSetObserver {
             return 0;
         }
         long nowMillis = getNowMillis();
-        long delayMillis = Long.MAX_VALUE;
+        long nextMillis =
+                state.hasFeatureLevel(FeatureLevel.UNSERVED_TIMES) ? timeWriter.getNextWriteMillis() : SetPlanner.NEVER;
         for (SetFollower follower : waitingSets) {
-            long nextPlanMillis = follower.planner.getNextPlanMillis();
-            if (nextPlanMillis != SetPlanner.NEVER) {
-                delayMillis = Math.min(delayMillis, Math.max(nextPlanMillis, nowMillis) - nowMillis);
-            }
+            nextMillis = Math.min(nextMillis, follower.planner.getNextPlanMillis());
         }
-        return delayMillis;
+        return nextMillis == SetPlanner.NEVER ? Long.MAX_VALUE : Math.max(nextMillis, nowMillis) - nowMillis;
     }
 
     public void stop() {
@@ -269,6 +285,7 @@ public final class PlanScheduler implements ShardSetObserver {
     private void startIfEnabled() {
         if (!isStarted && state.hasFeatureLevel(FeatureLevel.SHARD_DECISIONS) && !state.isSuspended()) {
             isStarted = true;
+            timeWriter.startClock(state.shardSets.timers.clock.getMillis(context.getNanoTime()), getNowMillis());
             state.shardSets.setObserver(this);
             for (ManagedShardSet shardSet : state.shardSets.getManagedSets()) {
                 markChanged(shardSet).restoreSet(getNowMillis());
@@ -303,6 +320,7 @@ public final class PlanScheduler implements ShardSetObserver {
 
     private void runRound() {
         if (isStopped || !state.isActive() || state.isSuspended()) {
+            isRoundPostponed = true;
             return;
         }
         if (rejectedPlan != null) {
@@ -318,7 +336,7 @@ public final class PlanScheduler implements ShardSetObserver {
                 break;
             }
         }
-        if (hasWork()) {
+        if (hasWork() && !isRoundScheduled) {
             isRoundScheduled = true;
             context.runInNextIteration(this::runScheduledRound);
         }

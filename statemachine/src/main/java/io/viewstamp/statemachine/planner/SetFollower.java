@@ -4,8 +4,8 @@ import io.viewstamp.protocol.ShardLoadReport;
 import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.Shard;
 import io.viewstamp.statemachine.shards.ShardSetViews;
-import io.viewstamp.statemachine.shards.ShardSetViews.ShardView;
 import io.viewstamp.statemachine.shards.ShardSetViews.WorkerView;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
@@ -22,6 +22,7 @@ final class SetFollower {
     final BitSet changedIndexes = new BitSet();
 
     final UnservedTimes unservedTimes = new UnservedTimes();
+    private final UnservedTimeWriter timeWriter;
 
     /** The value of {@code has_loads} in the latest plan for the set. */
     boolean hasLoggedLoads;
@@ -31,7 +32,8 @@ final class SetFollower {
 
     private int passedShardCount;
 
-    SetFollower(ManagedShardSet shardSet, NamespaceLoads loads) {
+    SetFollower(ManagedShardSet shardSet, NamespaceLoads loads, UnservedTimeWriter timeWriter) {
+        this.timeWriter = timeWriter;
         this.shardSet = shardSet;
         this.planner = new SetPlanner(loads);
     }
@@ -66,7 +68,9 @@ final class SetFollower {
         for (; cost < maxCost && hasChangedWorkers(); cost += COST_PER_WORKER) {
             passNextWorker(nowMillis);
         }
-        return cost + passShards(nowMillis, maxCost - cost);
+        cost += passShards(nowMillis, maxCost - cost);
+        timeWriter.updateSet(this, nowMillis);
+        return cost;
     }
 
     private void passNextWorker(long nowMillis) {
@@ -90,17 +94,23 @@ final class SetFollower {
                 index = changedIndexes.nextSetBit(index + 1)) {
             changedIndexes.clear(index);
             if (index < shardSet.elections.size()) {
-                ShardView view = ShardSetViews.readShard(shardSet, index);
-                planner.updateShard(index, view, nowMillis);
-                if (index < shardSet.getShardCount() && (view.ownerId() == 0 || view.isReleaseRequested())) {
-                    unservedTimes.markUnserved(index, nowMillis);
-                } else {
-                    unservedTimes.markServed(index, nowMillis);
-                }
+                planner.updateShard(index, ShardSetViews.readShard(shardSet, index), nowMillis);
+                updateUnservedTime(index, nowMillis);
                 passedCount++;
             }
         }
         return passedCount;
+    }
+
+    private void updateUnservedTime(int index, long nowMillis) {
+        long loggedStartMillis = shardSet.getUnservedSinceMillis(index);
+        if (!shardSet.isUnserved(index)) {
+            unservedTimes.markServed(index, nowMillis);
+        } else if (loggedStartMillis == Shard.NO_TIME) {
+            unservedTimes.markUnserved(index, nowMillis);
+        } else {
+            unservedTimes.restoreUnserved(index, timeWriter.toLocalMillis(loggedStartMillis), nowMillis);
+        }
     }
 
     /** Passes the loads of the shards that {@code session} owns. Requires a valid {@code report}. */

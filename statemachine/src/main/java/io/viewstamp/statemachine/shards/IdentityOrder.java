@@ -35,10 +35,11 @@ final class IdentityOrder {
                     recorded.getPredecessorId() == 0 ? joining : withPredecessor(joining, recorded.getPredecessorId()),
                     bounds);
         }
-        if (isLater(recorded, joining, incarnation) || isSuperseded(joining, bounds)) {
+        boolean exceedsBound = bounds.getLaterNumber() != 0 && joining.getNumber() > bounds.getLaterNumber();
+        if (!exceedsBound && (isLater(recorded, joining, incarnation) || isSuperseded(joining, bounds))) {
             throw createReplacedException(FailureCode.INSTANCE_REPLACED, request, "process.id=" + recorded.getId());
         }
-        if (isLater(joining, recorded, worker.getIncarnation())) {
+        if (exceedsBound || isLater(joining, recorded, worker.getIncarnation())) {
             return new Admission(withPredecessor(joining, recorded.getId()), inheritBounds(joining, recorded, bounds));
         }
         if (worker.member != null) {
@@ -48,7 +49,7 @@ final class IdentityOrder {
                             + " is held by session_id=" + worker.member.session.id
                             + ", whose process may be the later one, because one of the two started while the catalog was unavailable");
         }
-        return new Admission(joining, bounds);
+        return new Admission(joining, bounds.toBuilder().clearLaterNumber().build());
     }
 
     static boolean isSameProcess(ProcessIdentity joining, Worker worker) {

@@ -122,6 +122,23 @@ public final class ManagedShardSet extends ShardSet {
         markDirty();
     }
 
+    /** True if the set has the shard, and no owner serves it. */
+    public boolean isUnserved(int index) {
+        return index < getShardCount()
+                && (elections.get(index).leader == null || elections.get(index).isReleaseRequested);
+    }
+
+    void recordUnservedSince(int index, long clockMillis) {
+        if (isUnserved(index)) {
+            assignment.shards.get(index).setUnservedSinceMillis(clockMillis);
+        }
+    }
+
+    /** Returns the recorded start of the shard's interruption on the {@code LoggedClock}, or {@link Shard#NO_TIME}. */
+    public long getUnservedSinceMillis(int index) {
+        return assignment.shards.get(index).getUnservedSinceMillis();
+    }
+
     public Worker getWorker(long id) {
         return workers.getWorker(id);
     }
@@ -265,10 +282,11 @@ public final class ManagedShardSet extends ShardSet {
             // The process has outlived its session.
             workers.clearCrashes(worker);
         }
-        // Reserved shards are taken from no other worker.
-        boolean backsOff = worker.isInCrashLoop && worker.phase != WorkerState.Phase.RESERVED;
+        // Only such a worker would take its shards from others.
+        boolean backsOff = worker.isInCrashLoop && worker.phase == WorkerState.Phase.REMEMBERED;
         worker.process = process;
         worker.processBounds = bounds;
+        table.unnumberedProcesses.recordProcess(worker);
         startTimeOrder.recordJoin(request, worker);
         workers.inheritDrain(worker);
         workers.attachMember(worker, addMember(session, joinCounts.addDeclaration(settings, request)));
@@ -357,7 +375,11 @@ public final class ManagedShardSet extends ShardSet {
         ShardMember member = getMember(session);
         isAbandoned = members.size() == 1 && (member.hasFailed || (isExpired && member.worker != null));
         member.isExpired = isExpired;
-        if (isExpired && member.worker == null && table.hasFeatureLevel(FeatureLevel.FAILED_LEAVES)) {
+        boolean isCrashRecorded = member.hasFailed && table.hasFeatureLevel(FeatureLevel.ABSENT_CRASH_LOOPS);
+        if (isExpired
+                && member.worker == null
+                && !isCrashRecorded
+                && table.hasFeatureLevel(FeatureLevel.FAILED_LEAVES)) {
             workers.recordCrash(member);
         }
         startLeaving(member);

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard of a {@link ManagedShardSet}: where it should be. Its {@code Election} says who owns it at present. */
 public final class Shard {
+    public static final long NO_TIME = Long.MIN_VALUE;
+
     public final int index;
 
     // ShardAssignment changes these.
@@ -44,9 +46,11 @@ public final class Shard {
      *
      * @param timer ends the phase
      * @param failureCount the consecutive grants that ended in a failure
+     * @param unservedSinceMillis see {@link ManagedShardSet#getUnservedSinceMillis}
      */
-    private record Handoff(ShardState.Phase phase, LoggedTimers.@Nullable Timer timer, int failureCount) {
-        static final Handoff NONE = new Handoff(ShardState.Phase.NORMAL, null, 0);
+    private record Handoff(
+            ShardState.Phase phase, LoggedTimers.@Nullable Timer timer, int failureCount, long unservedSinceMillis) {
+        static final Handoff NONE = new Handoff(ShardState.Phase.NORMAL, null, 0, NO_TIME);
     }
 
     Shard(int index) {
@@ -69,17 +73,23 @@ public final class Shard {
         return handoff.failureCount;
     }
 
+    long getUnservedSinceMillis() {
+        return handoff.unservedSinceMillis;
+    }
+
     void setPhase(ShardState.Phase phase, LoggedTimers.@Nullable Timer timer) {
-        setHandoff(phase, timer, handoff.failureCount);
+        setHandoff(new Handoff(phase, timer, handoff.failureCount, handoff.unservedSinceMillis));
     }
 
     void setFailureCount(int failureCount) {
-        setHandoff(handoff.phase, handoff.timer, failureCount);
+        setHandoff(new Handoff(handoff.phase, handoff.timer, failureCount, handoff.unservedSinceMillis));
     }
 
-    private void setHandoff(ShardState.Phase phase, LoggedTimers.@Nullable Timer timer, int failureCount) {
-        handoff = phase == ShardState.Phase.NORMAL && timer == null && failureCount == 0
-                ? Handoff.NONE
-                : new Handoff(phase, timer, failureCount);
+    void setUnservedSinceMillis(long clockMillis) {
+        setHandoff(new Handoff(handoff.phase, handoff.timer, handoff.failureCount, clockMillis));
+    }
+
+    private void setHandoff(Handoff newHandoff) {
+        handoff = newHandoff.equals(Handoff.NONE) ? Handoff.NONE : newHandoff;
     }
 }

@@ -102,6 +102,7 @@ final class ShardHandoffs {
                 && shardSet.assignment.mayGrant(shard)
                 && !table.elections.areGrantsSuspended()) {
             worker.member.ownedShardCount++;
+            shard.setUnservedSinceMillis(Shard.NO_TIME);
             table.elections.grant(election, worker.member.session, worker.value, token);
             shardSet.assignment.onGranted(shard);
             shardSet.preparations.onGranted(shard, worker.member);

@@ -93,6 +93,9 @@ final class ShardSetCodec {
                 .setFailed(shard.hasFailed)
                 .setFailureCount(shard.getFailureCount())
                 .setPhase(shard.getPhase());
+        if (shard.getUnservedSinceMillis() != Shard.NO_TIME) {
+            state.setUnservedSinceMillis(shard.getUnservedSinceMillis());
+        }
         shardSet.assignment.encodeShard(shard, state);
         shardSet.preparations.encodeShard(shard, state);
         shard.formerWorkers.forEach(worker -> state.addFormerWorkerIds(worker.id));
@@ -230,6 +233,7 @@ final class ShardSetCodec {
                     + " contradicts release_requested=" + election.isReleaseRequested);
         }
         shard.setFailureCount(state.getFailureCount());
+        shard.setUnservedSinceMillis(state.hasUnservedSinceMillis() ? state.getUnservedSinceMillis() : Shard.NO_TIME);
         shard.setPhase(
                 state.getPhase(),
                 shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.handoffs.endPhase(shard)));

@@ -21,6 +21,8 @@ import io.viewstamp.statemachine.format.ShardSetPlan;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.ShardSettingsState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
+import io.viewstamp.statemachine.format.UnservedShards;
+import io.viewstamp.statemachine.format.UnservedTimeUpdate;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Incarnations;
 import io.viewstamp.statemachine.sessions.Session;
@@ -47,6 +49,7 @@ public final class ShardSets {
     public final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
     public final Incarnations incarnations;
     public final SettingsTable settings;
+    public final UnnumberedProcesses unnumberedProcesses = new UnnumberedProcesses(this);
 
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
 
@@ -203,6 +206,20 @@ public final class ShardSets {
         }
     }
 
+    public void applyUnservedTimes(UnservedTimeUpdate update) {
+        timers.clock.setLoggedMillis(update.getClockMillis());
+        for (UnservedShards unserved : update.getShardSetsList()) {
+            replayCost.chargeScan(unserved.getShardsCount());
+            if (shardSets.get(unserved.getShardSet()) instanceof ManagedShardSet shardSet) {
+                for (int position = 0; position < unserved.getShardsCount(); position++) {
+                    shardSet.recordUnservedSince(
+                            unserved.getShards(position),
+                            update.getClockMillis() - unserved.getDurationsMillis(position));
+                }
+            }
+        }
+    }
+
     /**
      * Returns the membership, or null below feature level 2.
      *
@@ -269,6 +286,9 @@ public final class ShardSets {
     void removeShardSet(ShardSet shardSet) {
         shardSets.remove(shardSet.name);
         dirtyShardSets.remove(shardSet.name);
+        if (shardSets.isEmpty()) {
+            timers.clock.setLoggedMillis(0);
+        }
         changes.changedShardSets.add(shardSet.name);
     }
 
@@ -411,20 +431,29 @@ public final class ShardSets {
     /** Copies what may change, and returns the task that encodes the copy on any thread. */
     public Consumer<SnapshotHeader.Builder> captureState() {
         long lastTimerId = timers.lastId;
+        long lastJoinId = unnumberedProcesses.lastJoinId;
+        long lastBoundedJoinId = unnumberedProcesses.lastBoundedJoinId;
+        long clockMillis = timers.clock.getLoggedMillis();
         long lastIncarnation = incarnations.lastNumber;
         List<Supplier<ShardSetState>> captured =
                 shardSets.values().stream().map(ShardSet::captureState).toList();
         List<ShardSettingsState> capturedSettings = settings.encodeState();
         return header -> {
             header.addAllShardSettings(capturedSettings);
-            header.setLastTimerId(lastTimerId).setLastIncarnation(lastIncarnation);
+            header.setLastUnnumberedJoinId(lastJoinId).setLastBoundedJoinId(lastBoundedJoinId);
+            header.setLastTimerId(lastTimerId)
+                    .setLastIncarnation(lastIncarnation)
+                    .setLoggedClockMillis(clockMillis);
             captured.forEach(shardSet -> header.addShardSets(shardSet.get().toByteString()));
         };
     }
 
     /** Restores the sets. The holds must be restored, and the feature level raised, before this call. */
     public void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
+        unnumberedProcesses.lastJoinId = header.getLastUnnumberedJoinId();
+        unnumberedProcesses.lastBoundedJoinId = header.getLastBoundedJoinId();
         timers.lastId = header.getLastTimerId();
+        timers.clock.setLoggedMillis(header.getLoggedClockMillis());
         incarnations.lastNumber = header.getLastIncarnation();
         settings.restoreState(header.getShardSettingsList());
         for (ByteString encoded : header.getShardSetsList()) {

@@ -131,6 +131,7 @@ final class Takeovers {
             predecessor.isReinstated = true;
         } else {
             worker.restoreProcessOrder(takeover.processOrder());
+            shardSet.table.unnumberedProcesses.recordProcess(worker);
         }
         shardSet.workers.attachMember(worker, predecessor);
         return true;

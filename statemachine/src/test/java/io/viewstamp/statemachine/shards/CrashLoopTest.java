@@ -1,11 +1,15 @@
 package io.viewstamp.statemachine.shards;
 
+import static io.viewstamp.statemachine.Requests.leaveShardSet;
 import static io.viewstamp.statemachine.TestFleet.BATCH_MILLIS;
 import static io.viewstamp.statemachine.TestFleet.TTL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.ProcessIdentity;
+import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
 import java.io.IOException;
@@ -98,6 +102,40 @@ class CrashLoopTest {
             assertThat(member.getShards()).hasSize(SHARE);
             endMember(member, Crash.EXPIRY);
         }
+    }
+
+    @Test
+    void successorOfAWorkerThatKeptItsReservedShardsTakesThemOver() {
+        Member member = fleet.join(createJoin(true).setRejoinTimeoutMillis(120_000));
+        for (int count = 0; count < 2; count++) {
+            fleet.runFor(BATCH_MILLIS);
+            endMember(member, Crash.PROOF_OF_EXIT);
+            member = fleet.join(createJoin(true).setRejoinTimeoutMillis(120_000));
+        }
+        fleet.runFor(BATCH_MILLIS);
+        List<Integer> shards = member.getShards();
+
+        Member successor = fleet.join(createJoin(true).setRejoinTimeoutMillis(120_000));
+        fleet.runFor(BATCH_MILLIS);
+
+        assertThat(successor.getShards()).hasSize(SHARE).isEqualTo(shards);
+    }
+
+    @Test
+    void killDuringAFailedLeaveIsOneCrash() {
+        Member failing = fleet.join(createJoin(true));
+        fleet.runFor(BATCH_MILLIS);
+        LeaveShardSetRequest leave =
+                leaveShardSet(fleet.name, failing.sessionId).getLeaveShardSet();
+        failing.crash();
+        fleet.group.execute(
+                Command.newBuilder().setStartLeavingShardSet(leave.toBuilder().setFailed(true)));
+
+        Member restarted = fleet.join(createJoin(true));
+        fleet.runFor(TTL_MILLIS + BATCH_MILLIS);
+
+        assertThat(restarted.getShards()).hasSize(SHARE);
+        assertThat(restarted.getMemberInfo().getState()).isEqualTo(ShardSetInfo.Member.State.ACTIVE);
     }
 
     @Test

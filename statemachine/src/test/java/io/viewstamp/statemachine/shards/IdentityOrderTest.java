@@ -2,12 +2,18 @@ package io.viewstamp.statemachine.shards;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.BoundProcessesRequest;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ProcessIdentity;
 import io.viewstamp.statemachine.TestFleet;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +114,67 @@ class IdentityOrderTest {
         fleet.failOverToRestoredReplica();
 
         assertRefused(createJoin(1, 0, 2), FailureCode.INSTANCE_REPLACED);
+    }
+
+    private Command.Builder createBound(long number) {
+        return Command.newBuilder()
+                .setBoundProcesses(BoundProcessesRequest.newBuilder()
+                        .setJoinId(fleet.group.primary.getInfo().getUnboundedJoinId())
+                        .setNumber(number));
+    }
+
+    @Test
+    void numberAboveTheBoundOfAProcessWithoutOneIsProof() throws IOException {
+        TestFleet.Member holder = fleet.join(createJoin(1, 0));
+        fleet.failOverToRestoredReplica();
+        fleet.group.execute(createBound(20));
+        fleet.failOverToRestoredReplica();
+        assertThat(fleet.group.primary.getInfo().getUnboundedJoinId()).isZero();
+
+        assertRefused(createJoin(2, 19), FailureCode.INSTANCE_IN_USE);
+        assertTakeover(holder, createJoin(3, 21));
+        assertRefused(createJoin(1, 0), FailureCode.INSTANCE_REPLACED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void boundDoesNotApplyToALaterJoin(boolean isDelayed) {
+        TestFleet.Member first = fleet.join(createJoin(1, 0));
+        Command.Builder bound = createBound(20);
+        if (!isDelayed) {
+            fleet.group.execute(bound);
+        }
+        first.close();
+        fleet.join(createJoin(2, 0));
+        fleet.group.execute(bound);
+
+        assertRefused(createJoin(3, 21), FailureCode.INSTANCE_IN_USE);
+    }
+
+    @Test
+    void clientCannotBoundAProcess() {
+        fleet.join(createJoin(1, 0));
+        fleet.group.isCallerNode = false;
+
+        assertThat(fleet.group.getFailureCode(createBound(1))).isEqualTo(FailureCode.PERMISSION_DENIED);
+    }
+
+    /** Each pair of the processes meets in a set of its own. */
+    @Test
+    @ExpectedFailure("Numbers and start generations can order three overlapping starts in a cycle")
+    void oneOfThreeProcessesWithOverlappingStartsStaysInAllSets() {
+        Map<Long, JoinShardSetRequest.Builder> joins =
+                Map.of(1L, createJoin(1, 1, 3), 2L, createJoin(2, 2, 1), 3L, createJoin(3, 0, 2));
+        Set<Long> survivorIds = new HashSet<>(joins.keySet());
+        for (List<Long> processIds : List.of(List.of(1L, 2L), List.of(2L, 3L), List.of(3L, 1L))) {
+            TestFleet shardSet = new TestFleet(fleet.group, "set" + processIds.getFirst(), 4);
+            TestFleet.Member holder =
+                    shardSet.join(joins.get(processIds.getFirst()).setShardSet(shardSet.name));
+            shardSet.getJoinFailure(joins.get(processIds.getLast()).setShardSet(shardSet.name));
+            survivorIds.remove(holder.replacedMemberId != 0 ? processIds.getFirst() : processIds.getLast());
+        }
+
+        assertThat(survivorIds).hasSize(1);
     }
 
     @Test

@@ -20,6 +20,7 @@ import static io.viewstamp.statemachine.Requests.write;
 import static io.viewstamp.statemachine.Requests.writeNumbered;
 
 import io.viewstamp.protocol.AcquireTicketRequest;
+import io.viewstamp.protocol.BoundProcessesRequest;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
@@ -259,6 +260,19 @@ final class LargestRequests {
                     ImportRequest keys = state.createImport();
                     state.group.execute(Command.newBuilder().setImportKeys(keys));
                     return write(activate(2, 0, 0));
+                }));
+            case BOUND_PROCESSES ->
+                List.of(onOwner("bound_processes", state -> {
+                    Command.Builder join = state.createJoin(state.openSession(), "unnumbered");
+                    join.getJoinShardSetBuilder()
+                            .setInstanceId("unnumbered")
+                            .getProcessBuilder()
+                            .setId(1);
+                    state.group.execute(join);
+                    return Command.newBuilder()
+                            .setBoundProcesses(BoundProcessesRequest.newBuilder()
+                                    .setJoinId(1)
+                                    .setNumber(1));
                 }));
             case SEAL -> List.of(onOwner("seal", _ -> seal()));
             case SET_QUOTA ->

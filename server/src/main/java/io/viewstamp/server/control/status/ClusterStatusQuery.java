@@ -62,11 +62,32 @@ public final class ClusterStatusQuery {
                 .filter(context.directory()::isResponding)
                 .toList();
         return collectReplies(nodes, node -> {
-            CompletableFuture<Optional<Reply>> reply = callNode(context, node, request, timeoutMillis);
+            CompletableFuture<Optional<Reply>> reply = callNodeWithRetry(context, node, request, timeoutMillis);
             context.scheduler()
                     .schedule(NodeRpc.QUERY_TIMEOUT_MILLIS, () -> abandonIfUnreachable(context, node, reply));
             return reply;
         });
+    }
+
+    /**
+     * Repeats an unanswered call after a third of {@code timeoutMillis}. A call is lost with its connection, as happens when
+     * this node resumes from a pause, and its target's primaries would then be reported as missing.
+     */
+    private static CompletableFuture<Optional<Reply>> callNodeWithRetry(
+            ControlContext context, String node, Survey.Builder request, long timeoutMillis) {
+        CompletableFuture<Optional<Reply>> result = new CompletableFuture<>();
+        long delayMillis = timeoutMillis / 3;
+        CompletableFuture<Empty> retryTime = context.scheduler().sleep(delayMillis);
+        var _ = callNode(context, node, request, timeoutMillis).thenAccept(reply -> {
+            if (reply.isPresent() || !retryTime.isDone()) {
+                result.complete(reply);
+            }
+        });
+        var _ = retryTime
+                .thenCompose(
+                        _ -> result.isDone() ? result : callNode(context, node, request, timeoutMillis - delayMillis))
+                .thenAccept(result::complete);
+        return result;
     }
 
     private static void abandonIfUnreachable(

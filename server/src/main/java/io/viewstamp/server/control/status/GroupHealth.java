@@ -110,7 +110,8 @@ public final class GroupHealth {
         status.setFeatureLevel(Math.max(FeatureLevel.INITIAL, primary.getInfo().getFeatureLevel()));
         status.setView(primary.getView())
                 .setStoredBytes(primary.getInfo().getStoredBytes())
-                .setQuotaBytes(primary.getInfo().getQuotaBytes());
+                .setQuotaBytes(primary.getInfo().getQuotaBytes())
+                .setUnownedShardCount(primary.getInfo().getShardTotals().getUnownedShardCount());
         if (primary.getInfo().hasLockWait() && primary.getInfo().getLifecycle() == NamespaceInfo.Lifecycle.ACTIVE) {
             status.setLockWait(primary.getInfo().getLockWait().toBuilder().setNamespace(status.getName()));
         }

@@ -9,39 +9,57 @@ import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResumedNodeStatusTest extends ScriptedFailureTest {
-    /** One cluster in ten does not show the bug. */
-    @Test
-    @ExpectedFailure(
-            "A status request that spans the pause is answered from replies that have timed out or are outdated")
-    void nodeThatResumesReportsNoOutage() {
-        for (int index = 0; index < 4; index++) {
-            checkStatusAcrossPauses(4 * seed + index);
-        }
-    }
+    private static final long PAUSE_MILLIS = 20_000;
 
-    private void checkStatusAcrossPauses(long clusterSeed) {
-        cluster = ScriptedCluster.startInitialized(5, clusterSeed);
+    @Test
+    void nodeThatResumesReportsNoOutage() {
+        cluster = ScriptedCluster.startInitialized(5, seed);
         connectClient();
         IntStream.range(0, 8).forEach(index -> cluster.run(primary, Requests.create("ns" + index)));
         cluster.runForMillis(5_000);
 
-        for (String node : cluster.getNodeNames()) {
-            CompletableFuture<Response> status =
-                    cluster.sendAdmin(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()));
-            cluster.scheduler.runUntil(() -> false, 100 * Scheduler.MICROSECOND);
-            cluster.getNode(node).pause(20_000);
-            assertThat(cluster.await(status).getAdmin().getStatus().getNamespacesList().stream()
-                            .filter(namespace -> !namespace.getServing())
-                            .map(NamespaceStatus::getName))
-                    .as("namespaces that %s reports as not serving", node)
+        cluster.getNodeNames().forEach(this::checkStatusAcrossPause);
+    }
+
+    private void checkStatusAcrossPause(String node) {
+        List<CompletableFuture<Response>> responses = new ArrayList<>(List.of(requestStatus(node)));
+        cluster.scheduler.runUntil(() -> false, 100 * Scheduler.MICROSECOND);
+        cluster.getNode(node).pause(PAUSE_MILLIS);
+        cluster.runForMillis(PAUSE_MILLIS - 20);
+        responses.add(requestStatus(node));
+
+        cluster.runForMillis(1000);
+
+        // The calls of this request are lost with their connections.
+        List<String> peers = cluster.getNodeNames().stream()
+                .filter(other -> !other.equals(node))
+                .toList();
+        peers.forEach(peer -> cluster.getNode(node).stallConnections(peer, 1000));
+        responses.add(requestStatus(node));
+        cluster.runForMillis(20);
+        peers.forEach(peer -> cluster.getNode(peer).resetConnections());
+        for (int index = 0; index < responses.size(); index++) {
+            assertThat(cluster.await(responses.get(index))
+                            .getAdmin()
+                            .getStatus()
+                            .getNamespacesList())
+                    .hasSize(9)
+                    .filteredOn(namespace -> !namespace.getServing())
+                    .map(NamespaceStatus::getName)
+                    .as("namespaces that %s reports as not serving to request %d", node, index)
                     .isEmpty();
-            cluster.runForMillis(10_000);
         }
+        cluster.runForMillis(10_000);
+    }
+
+    private CompletableFuture<Response> requestStatus(String node) {
+        return cluster.sendAdmin(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()));
     }
 }

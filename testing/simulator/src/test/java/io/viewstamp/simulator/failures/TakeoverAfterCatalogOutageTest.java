@@ -8,7 +8,6 @@ import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ class TakeoverAfterCatalogOutageTest extends ScriptedFailureTest implements Shar
     public void onReleased(int shard) {}
 
     @Test
-    @ExpectedFailure("A process without a number is ordered only in the namespace of its successor's first join")
     void successorReplacesAProcessThatStartedDuringTheOutage() {
         cluster = ScriptedCluster.startInitialized(6, seed);
         cluster.run("n4", Requests.move("_catalog", "n1", "n2", "n3"));
