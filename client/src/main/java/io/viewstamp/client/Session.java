@@ -7,8 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**
- * A lease that the client renews, and that owns candidacies, shards and ephemeral keys. It ends only when it is closed
- * or the cluster reports its end, so it survives an outage longer than its TTL if the cluster still has it.
+ * A lease that the client renews, and that owns candidacies, shards and ephemeral keys. It ends when it is closed,
+ * when the cluster reports its end, or when the cluster keeps refusing its stream of grants or a resignation. So
+ * it survives an outage longer than its TTL if the cluster still has it.
  */
 public interface Session extends AutoCloseable {
     long getId();
