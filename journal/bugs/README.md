@@ -297,6 +297,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A sick backup ended its reads again after each suspicion of its primary](sick-backup-ends-reads-repeatedly.md)
 - [`split-heal` missed its limit of 3 s](slow-agreement-after-split.md)
 - [A forced recovery applied a write that only a backup had stored](forced-recovery-applies-unstored-write.md)
+- [A forced recovery without a survivor reverted limits and labels](forced-recovery-without-survivor.md)
 - [A forced recovery used an obsolete member that had seen the others stop](stale-survivor-after-unseen-restart.md)
 - [The write rate debts of idle clients starved the others](write-debts-starve-other-clients.md)
 

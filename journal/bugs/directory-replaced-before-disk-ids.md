@@ -15,3 +15,6 @@ With real nodes, the obsolete directory now exits at both of two starts and the 
 
 **Limits.** If the obsolete directory is upgraded first, while its successor is down and still has 0.3.0, no stored fact orders the two. The successor then exits, and keeps its data.
 A crash between storing the holder's entry and storing the supersession gives the earlier behaviour.
+
+**Second reader** (a model). One fact does order them: the cluster's member entry has the successor's address. The obsolete process replaces that entry as it starts, so it would have to publish nothing until it has joined, and record
+a supersession by a disk without an id. That was not built: no answer is wrong and no data is lost. `NameConflictTest.successorOfTheEarlierReleaseKeepsItsNameAgainstAnUpgradedPredecessor` is expected to fail.

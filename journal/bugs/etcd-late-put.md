@@ -9,5 +9,6 @@
 **Fix.** Each write carries a revision that precedes its cancellation. After a conflict since that revision it needs a ticket and a PING. [The decision](../decisions/ordered-etcd-writes.md) has the proof and the options.
 
 **Tests.** `EtcdLateWriteTest`, `RecentWritesTest` and `EtcdAssumptionsTest.putThatHasTimedOutKeepsALaterValue`, which was an expected failure. The tester's script now ends with the later value for both keys.
+Twelve writers with timeouts of 2 to 500 ms ran for 50 s against real nodes that paused in turn. A watch saw 185 of 19,510 puts out of order before the fix, and none of 17,013 with it.
 
 **Cost.** Unconditional writers of one key reach about a third of their earlier rate. Writers of mostly different keys lose up to a sixth.

@@ -22,3 +22,7 @@ and a random one fails at least half of the time, by symmetry. The same holds wh
 
 **Second reader** (a model). The proof holds. With the nodes' clocks a day behind, a real forced recovery and a later restore each started 10^11 higher. By reading, one further case remains: a clock that is set back
 to just above the backup's or survivor's revision gets only the margin of a million. Tokens then repeat if more revisions were lost. That window is one second per million lost revisions.
+
+**Third reader** (a model). The proof holds. The expected failure also shows a case without any step between the restores: while the clock is behind the backup's revision, the start does not depend on it, so two restores are equal.
+Three changes were reasoned, and none built. A start that grows with the clock on both sides of the backup's revision must lead a correct clock, so a later recovery that knows only the clock would repeat tokens without any fault.
+A term that grows only while the clock is behind fails as soon as the clock has passed that revision. Refusing a restore while the clock is behind would make a backup from a cluster whose clock was years ahead unusable.

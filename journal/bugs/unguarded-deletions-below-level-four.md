@@ -12,3 +12,5 @@ attempt, and that attempt then deleted a later acquisition. Separately, by readi
 **Tests.** `LevelThreeReleaseTest.eachAttemptIsLimitedToWhatPrecededItsPing` and `deletionOfALockKeyIsNotSubmittedAtALevelThatIgnoresItsGuard`.
 
 **Cost.** Until the last node of 0.3.0 is upgraded, each deletion reads the level first, and that of a range under constant acquisitions can fail after 7 s. A node that still runs 0.3.0 keeps that release's gaps in its own etcd API.
+
+**Second reader** (a model). That node runs released code, and its unguarded attempt equals a native deletion, so no new node can refuse it. `ReleaseUpgradeTest.rangeDeletionThroughAnEarlierNodeKeepsALaterLock` is expected to fail.

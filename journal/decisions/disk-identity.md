@@ -52,6 +52,7 @@ says so, and is refused. One that has missed it cannot. The guarantees state thi
 
 *Checked by a second developer:* the argument stands. The two nodes have the same disk, options and messages, and the wiped member must join without an operator. Only a further input that differs, such as a cluster name in the
 configuration, can separate them, and an operator who reuses names, addresses and seeds would reuse that too. `StaleGossipTest.emptyNodeOfANewClusterDoesNotJoinAnEarlierOneThatKnewItsSeeds` is an expected failure.
+A third developer agrees.
 
 A directory that was replaced while it ran 0.3.0 has no recorded id. Its first start with 0.4.0 draws one, which looks like a successor's. That was [fixed later](../bugs/directory-replaced-before-disk-ids.md).
 

@@ -94,3 +94,16 @@ One writer that acknowledged no PING delayed another client's read of its key fr
 
 It was not kept. The history without it is linearizable, because a write with an unknown outcome may take effect at any later time, so the change would add a guarantee that etcd does not have. Its price is a third to two thirds of
 the rate, and any stalled writer would stop the readers of any key. The cheaper design above would not help the contended key, where its condition nearly always fails.
+
+## Third review
+
+A further developer (a model) built that cheaper design, and [kept it](ordered-etcd-writes.md). The other claims were checked against the new mechanism too.
+
+| Claim | Verdict |
+|---|---|
+| A write that is abandoned without a cancellation | Holds. A confirmed revision shows that another connection has written the key since, but so does each Lock and Unlock of a client that spreads its calls over its endpoints. Refusing those would fail correct programs at every attempt. |
+| A proxy, and the JSON gateway | Holds. The gateway's writes now get the conflict check, which helps only if the closed connection is read before the ticket arrives. |
+| A library's own retry | Holds. The broken call can no longer apply *after* its repetition, but can have applied before. Discarding an equal put would discard another client's acknowledged write, and its event. By reading, jetcd's repeated Lock and Unlock give the same holder, a repeated LeaseGrant leaves an unused lease, and a repeated LeaseRevoke fails; only `withAutoRetry` writes a value twice. |
+| A lost lease after two TTLs | Holds. Longer leases for the user agent of Node's gRPC would not do: `etcd3` checks only now and then, counts from the response, and shares that user agent with correct clients. |
+| Relying on a lock after a failed release | Holds. A keepalive could wait for the tickets of its lease's keys, but the release may have applied before it, and its response has no field for that. `keepAliveDuringAReleaseSucceedsOnlyIfTheKeyStays` is the expected failure. |
+| A listing of a waiting key | Stays, for a stronger reason than [was recorded](etcd-key-adoption.md#what-remains). |

@@ -36,6 +36,10 @@ Only the chosen one was built.
 A client that finds its key *waiting* in a listing or a watch after a failed call, and later takes the lock without naming that key or reading the queue again, can still be a second holder.
 No known client library does that. `EtcdQueueTest.failedLockKeepsAWaitingKeyThatWasListedAfterTheCancellation` is expected to fail.
 
+**Second reader** (a model). No ordering closes this, not even the standing ticket: the client can equally rely on a listing or an event from *before* its cancellation, which the nodes cannot tell from a dashboard's.
+The only complete fix never withdraws a key that anybody has seen. A correct client that times out and keeps its lease alive then blocks the lock for good, which is [an earlier bug](../bugs/failed-lock-calls-leave-keys.md).
+A watch of the whole queue is safe as it is: a withdrawn key has a predecessor, so its deletion is reported before it could lead.
+
 ## Cost
 
 These are counts, not timings.

@@ -56,6 +56,10 @@ They now [wait](../bugs/majority-of-nodes-serves-replaced-group.md). Any one nod
 
 The guarantees state the first two as the assumption "Recovery record". When the partition heals, the replaced replicas are [set aside](forced-recovery.md#set-aside-replicas), so their writes can still be exported.
 
+**Second reader** (a model). The last two cases hold. The first is a choice, so I tried the other side: a node that replies with another disk counts as absent. That one condition makes the first test pass.
+But 41 of the 200 simulator seeds from 90,100,000 then never served again, against none before: one wiped disk during a restart of the other members is an ordinary fault, and would need an operator each time.
+That breaks the promise `automatic-recovery`, to guard against an operator who has not erased the replaced members, after a wipe, behind a partition. It was not kept.
+
 ## Checks
 
 `RandomReplacementTest` joins, removes, moves and restarts nodes at random on the side of a replaced group. It passed 250 seeds from 1,000. Each seeded defect ran the first 40 of them:

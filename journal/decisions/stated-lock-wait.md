@@ -14,6 +14,7 @@ too short for that lease or too long for every cluster without one. Only the ope
 *Checked by a second developer:* a stated wait that is too short cannot be detected. The restoring cluster may have nothing but the file, which is the same with and without a later lease. For a forced recovery,
 the catalog could know a bound if each longer lease waited for a write there. But leases must work while the catalog is down, and a recovery of the catalog loses the bound.
 `LockReplacementTest.lockThatWasTakenAfterTheBackupHasOneHolderDespiteATooShortWait` is an expected failure.
+A third developer agrees: the default already refuses every lease, and only a false statement gives a second holder.
 
 ## Options
 

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,43 @@ class NameConflictTest {
 
         assertThat(node.successorAddress).isEqualTo("successor-address");
         assertThat(cluster.getNode(0).manager.findDisk("n3").diskId()).isEqualTo(successorId);
+    }
+
+    @Test
+    @ExpectedFailure("A directory that was replaced under 0.3.0 supersedes its successor if it is upgraded first")
+    void successorOfTheEarlierReleaseKeepsItsNameAgainstAnUpgradedPredecessor() {
+        TestCluster cluster = TestCluster.create(3, 5, 3);
+        cluster.runFor(ofSeconds(5));
+        TestNode node = cluster.getNode(3);
+        String formerAddress = node.address;
+        node.kill();
+        Map<String, byte[]> formerRecords = new HashMap<>(node.records);
+        restartWithoutDiskEntry(node, Map.of(), "successor-address");
+        cluster.runFor(ofSeconds(30));
+        Map<String, byte[]> successorRecords = new HashMap<>(node.records);
+        // Under release 0.3.0, no node has an entry for either disk.
+        List<TestNode> others =
+                IntStream.of(0, 1, 2, 4).mapToObj(cluster::getNode).toList();
+        node.kill();
+        others.forEach(TestNode::kill);
+        others.forEach(other -> other.records.keySet().removeIf(key -> key.endsWith("n3 disk")));
+        others.forEach(TestNode::start);
+
+        restartWithoutDiskEntry(node, formerRecords, formerAddress);
+        cluster.runFor(ofSeconds(30));
+        node.kill();
+        restartWithoutDiskEntry(node, successorRecords, "successor-address");
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.getNode(0).manager.findDisk("n3").address()).isEqualTo("successor-address");
+    }
+
+    private static void restartWithoutDiskEntry(TestNode node, Map<String, byte[]> records, String address) {
+        node.wipeDisk();
+        node.records.putAll(records);
+        node.records.keySet().removeIf(key -> key.endsWith("n3 disk"));
+        node.address = address;
+        node.start();
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
 import io.viewstamp.statemachine.TestGroup;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,18 @@ class KeyHashingTest {
         earlier.join(earlier.createJoin("d")).close();
         first.close();
         assertThat(earlier.getJoinFailure(earlier.createJoin("a")).getCode())
+                .isEqualTo(FailureCode.FAILED_PRECONDITION);
+    }
+
+    @Test
+    @ExpectedFailure("Below feature level 5, workers that may hash keys can join with different shard counts")
+    void workerExcludesAnotherCountBeforeTheUpgrade() {
+        TestFleet earlier = new TestFleet(TestGroup.createActiveAtLevel(FeatureLevel.PREVIOUS), "loads", 8);
+        earlier.start(1);
+        earlier.manage(request -> request.setResize(16));
+
+        assertThat(earlier.getJoinFailure(earlier.createJoin("b").setShardCount(16))
+                        .getCode())
                 .isEqualTo(FailureCode.FAILED_PRECONDITION);
     }
 

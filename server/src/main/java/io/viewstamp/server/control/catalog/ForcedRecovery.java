@@ -169,6 +169,12 @@ final class ForcedRecovery {
         SurvivingLog log = describePosition(group, survivor);
         RecoveryPreviews.checkChoice(context, choice, log);
         RecoveryChecks.checkStaleSurvivor(choice, inventory.explainPossibleMove(group));
+        if (survivor.isEmpty()) {
+            RecoveryChecks.checkStaleSurvivor(
+                    choice,
+                    "no reachable node has data of namespace " + group.namespace()
+                            + ", so it would have no keys, and the quota, limits and labels of its creation");
+        }
         survivor.ifPresent(found -> {
             RecoveryChecks.checkStaleSurvivor(
                     choice,

@@ -7,16 +7,22 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.LockWait;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.etcd.EtcdClient;
+import io.viewstamp.testkit.etcd.PingRelay;
 import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.scenario.run.ClusterObserver;
 import io.viewstamp.testsupport.ExpectedFailure;
@@ -28,7 +34,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +101,47 @@ class ReleaseUpgradeTest {
             admin.restoreNamespace("restored", 0, file, _ -> {});
 
             assertThat(admin.getSettings("restored")).isEqualTo(admin.getSettings("default"));
+        }
+    }
+
+    /** The node cannot tell a lock during the deletion's PING from one that follows the deletion's cancellation. */
+    @Test
+    @ExpectedFailure("Through a node of 0.3.0, the third attempt of an etcd range deletion removes a later lock")
+    void rangeDeletionThroughAnEarlierNodeKeepsALaterLock() throws IOException, InterruptedException {
+        EarlierBuild build = EarlierBuild.openDirectory(EarlierReleases.buildRelease("0.3.0", releaseDirectory));
+        try (LocalCluster cluster = LocalCluster.start(
+                        new ClusterOptions(1).setEarlierBuild(build).setEtcdApi(true));
+                EtcdClient holder = new EtcdClient(cluster.getNode("n1").getEtcdAddress(), "default")) {
+            Namespace keys = cluster.getClient().getNamespace("default").withTimeout(Duration.ofMinutes(1));
+            Polling.waitUntil(
+                    "feature level 3",
+                    EtcdClient.TIMEOUT,
+                    () -> keys.getInfo().getFeatureLevel() == FeatureLevel.MIN_SUPPORTED);
+            Deque<ByteString> lockKeys = new ConcurrentLinkedDeque<>();
+            BooleanSupplier acquireLock = () -> lockKeys.add(holder.call(
+                            EtcdMethods.LOCK,
+                            Etcd.LockRequest.newBuilder()
+                                    .setName(ByteString.copyFromUtf8("locks/" + lockKeys.size()))
+                                    .setLease(holder.grantLease(600))
+                                    .build())
+                    .getKey());
+            var _ = acquireLock.getAsBoolean();
+            try (PingRelay relay = new PingRelay(cluster.getNode("n1").getEtcdAddress(), acquireLock);
+                    EtcdClient distant = new EtcdClient(relay.getAddress(), "default")) {
+                Etcd.DeleteRangeRequest deletion = Etcd.DeleteRangeRequest.newBuilder()
+                        .setKey(ByteString.copyFromUtf8("locks/"))
+                        .setRangeEnd(ByteString.copyFromUtf8("locks0"))
+                        .build();
+                // On a slow machine, a call can time out before its third attempt.
+                var _ = IntStream.range(0, 5)
+                        .anyMatch(_ -> distant.callAsync(EtcdMethods.DELETE_RANGE, deletion)
+                                .handle((_, error) -> error == null)
+                                .join());
+            }
+
+            assertThat(keys.get(lockKeys.getLast()))
+                    .as("lock %d", lockKeys.size())
+                    .isPresent();
         }
     }
 

@@ -356,7 +356,7 @@ class ForcedRecoveryTest {
         cluster.getNode("n3").kill();
         cluster.runForMillis(10_000);
         List.of("n1", "n2", "n3").forEach(node -> cluster.run("n4", Requests.remove(node, false)));
-        cluster.run("n4", Requests.forceRecovery("orders"));
+        cluster.run("n4", Requests.forceStaleRecovery("orders"));
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
     }

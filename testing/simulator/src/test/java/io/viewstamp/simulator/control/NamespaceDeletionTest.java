@@ -38,7 +38,7 @@ class NamespaceDeletionTest {
                 .contains("viewstamp namespace force-recover orders");
 
         long startMillis = cluster.getNowMillis();
-        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.forceStaleRecovery("orders"));
         cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
 
         assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(60_000);
@@ -58,13 +58,14 @@ class NamespaceDeletionTest {
         cluster.run("n1", Requests.remove("n3", true));
 
         cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION);
-        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+        assertThat(cluster.runExpectingFailure(
+                        "n1", Requests.forceStaleRecovery("orders"), FailureCode.FAILED_PRECONDITION))
                 .contains("replica_count=3 needs as many live nodes");
 
         cluster.addNode("n6", List.of("n1"));
         cluster.runForMillis(90_000);
         assertThat(cluster.getStatus("n1", "orders").getGroupId()).isEqualTo(groupId);
-        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.forceStaleRecovery("orders"));
         cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
     }
 

@@ -40,6 +40,23 @@ class QuotaChangeTest {
     }
 
     @Test
+    void forcedRecoveryWithoutASurvivorRevertsTheQuotaOnlyAfterADecision() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        long groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, createRequest(1000)));
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("no keys", "quota", "--allow-stale-survivor");
+
+        cluster.run("n1", Requests.forceStaleRecovery("orders"));
+        assertThat(cluster.getStatus("n1", "orders").getQuotaBytes()).isEqualTo(Limits.DEFAULT_QUOTA_BYTES);
+    }
+
+    @Test
     void delayedChangeDoesNotUndoALaterOneThatKeptTheValueAlsoAfterARecoveryFromACheckpoint() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         long groupId = cluster.getStatus("n1", "default").getGroupId();

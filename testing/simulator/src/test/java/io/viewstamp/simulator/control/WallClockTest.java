@@ -28,8 +28,9 @@ class WallClockTest {
         long startRevision = cluster.getInfo(restoreBackup(cluster)).getRevision();
         loseAllMembers();
 
-        long groupId =
-                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long groupId = cluster.run("n1", Requests.forceStaleRecovery("orders"))
+                .getRoute()
+                .getGroupId();
 
         assertThat(cluster.getInfo(groupId).getRevision()).isGreaterThan(startRevision + LOST_REVISION_COUNT);
     }

@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +120,26 @@ class EtcdAssumptionsTest extends EtcdClusterTest {
         }
 
         assertThat(keys.get(key)).isPresent();
+    }
+
+    /** The node cannot tell this keepalive from one that follows a cancellation which is still in transit. */
+    @Test
+    @ExpectedFailure("An etcd release can apply after a keepalive of its lease has succeeded")
+    void keepAliveDuringAReleaseSucceedsOnlyIfTheKeyStays() {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        Etcd.LeaseId lease = Etcd.LeaseId.newBuilder().setId(lock.getLease()).build();
+        AtomicBoolean isRenewed = new AtomicBoolean();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    isRenewed.set(
+                            client.call(EtcdMethods.LEASE_KEEP_ALIVE, lease).getTtlSeconds() > 0);
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            distant.call(EtcdMethods.UNLOCK, createUnlockRequest(key));
+        }
+
+        assertThat(keys.get(key).isPresent()).isEqualTo(isRenewed.get());
     }
 
     @Test

@@ -15,14 +15,14 @@ import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /** Relays one HTTP/2 connection, and lets a test act while the node confirms that a call is not cancelled. */
-final class PingRelay implements AutoCloseable {
+public final class PingRelay implements AutoCloseable {
     private static final int FRAME_HEADER_BYTES = 9;
     private static final byte[] PING_PAYLOAD = "viewstmp".getBytes(US_ASCII);
 
     private final ServerSocket listener;
 
     /** {@code pingFilter} runs before each such PING reaches the client, and returns false to drop it. */
-    PingRelay(String nodeAddress, BooleanSupplier pingFilter) {
+    public PingRelay(String nodeAddress, BooleanSupplier pingFilter) {
         try {
             listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
         } catch (IOException e) {
@@ -40,7 +40,7 @@ final class PingRelay implements AutoCloseable {
         });
     }
 
-    String getAddress() {
+    public String getAddress() {
         return "127.0.0.1:" + listener.getLocalPort();
     }
 
