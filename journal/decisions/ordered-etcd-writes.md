@@ -44,6 +44,9 @@ A range deletion always takes a ticket. Lock and Campaign use the same check, so
 
 My first version put the keys of a transaction's puts into the same index as its deletions, so reads of them waited. `TicketTableTest` caught that. I also expected no test to notice the first write's PING; three did, because their proxies withhold PINGs or their group has no quorum.
 
+The benchmark of tenants then failed with `no leader`: 256 concurrent transactions put the same 128 keys, and each requested a ticket at once. By reading, their polls against each other's tickets saturate the primary.
+A connection's conflicting writes now request tickets for 128 keys at a time (`TicketLimit`), and the others wait in their node. That load has 80 and 78 transactions a second on four busy cores, against 330 and 303 without any order, and no call fails. The rates below precede that limit, which their loads do not reach.
+
 ## Cost
 
 Two clusters of three nodes and the load generator shared eight cores that nothing else used. Each writer had its own connection and one call in flight. Each load ran for 2.5 s after a warm-up, and the versions alternated. No call failed.

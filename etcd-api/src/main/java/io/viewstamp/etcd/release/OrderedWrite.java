@@ -87,7 +87,13 @@ public final class OrderedWrite {
         return Futures.recoverFrom(
                 attemptCommand(extraFields.setConfirmedRevision(revision)).thenApply(this::recordResult),
                 FailureCode.FENCED,
-                () -> executeWithTicket().thenApply(this::confirmRevision));
+                () -> call.getConnection().ticketLimit.runWrite(keys.size(), this::executeAfterConflict));
+    }
+
+    private CompletableFuture<CommandResult> executeAfterConflict() {
+        return call.isCancelled()
+                ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
+                : executeWithTicket().thenApply(this::confirmRevision);
     }
 
     public CompletableFuture<CommandResult> executeWithTicket() {

@@ -173,6 +173,7 @@ public final class TicketTable {
         if (ticket != null && ticket.isUnused()) {
             ticket.opNumber = opNumber;
             usedTickets.add(ticket);
+            putIndex.removeTicket(ticket);
         }
         if (recentWrites != null) {
             recentWrites.onAppended(write, opNumber);
