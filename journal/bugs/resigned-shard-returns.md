@@ -9,9 +9,10 @@
 **Fix.** The shard goes to its standby, or else to the best other worker. Balancing may not take it for a minute, and so moves another shard back. Repeated declines delay the next grant (`DeclinedShards`).
 
 A second tester (a model) then found that a shard which an operator had moved without a pin still returned to that worker. From feature level 5, a decline ends such a move.
+It also found a shard that alternated between two workers which declined it, beside a third. The planner now prefers a worker that has not declined it.
 
 **Rejected.** Treating a decline as a failed acquisition needs no new state. But it discards all standbys of a healthy worker, and its probation can select the same shard a second later.
 
 **Cost.** A second move restores the balance. A new primary forgets the minute and the delay.
 
-**Tests.** `UnservedShardsTest.declinedShardMovesInABalancedSet`, `declineEndsAnOperatorsMoveButNoPin` and `shardThatIsDeclinedAtEachGrantBacksOff`.
+**Tests.** `UnservedShardsTest.declinedShardMovesInABalancedSet`, `declineEndsAnOperatorsMoveButNoPin`, `declinedShardReachesTheOnlyWorkerThatKeepsIt` and `shardThatIsDeclinedAtEachGrantBacksOff`.

@@ -10,8 +10,11 @@ The first worker to reach 0 also looked new, and was filled without the usual wa
 **Fix.** Once the mean has fallen by a tenth, the planner keeps its relative loads until the averages have forgotten the fall, and for as long as the mean is 0. Only new workers get shards meanwhile.
 A worker counts as new only if it also has few shards.
 
+**What failed.** At first each such period also restarted the time for which an imbalance had lasted. A second tester (a model) showed that a total which swings by 30% every 40 s then stopped all balancing.
+That time now runs on, and the moves follow as soon as fresh loads confirm the imbalance. That alone left 2 of 8 periods unbalanced after 90 s, so a rise of the mean also ends the wait. With swings of 50%, one period is still at 1.17 after 90 s, against at most 1.11 without any of this; all are within 1.10 after 120 s.
+
 **Rejected.** Equal loads for an idle set would undo the placement of a hot shard in each idle period.
 
-**Cost.** A shift that lowers the total load is corrected up to 30 s later.
+**Cost.** A shift that lowers the total load is corrected up to 45 s later.
 
-**Tests.** `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing`, `newWorkerOfAnIdleSetGetsItsShare` and `shiftIsBalancedAfterTheMeanHasFallen`.
+**Tests.** `LoadChangeTest.equalLoadsThatAllDropToZeroMoveNothing`, `newWorkerOfAnIdleSetGetsItsShare`, `shiftIsBalancedWhileTheTotalSwings` and `shiftIsBalancedAfterTheMeanHasFallen`.

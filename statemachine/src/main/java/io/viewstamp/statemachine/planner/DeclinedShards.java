@@ -4,7 +4,9 @@ import io.viewstamp.timing.ExponentialBackoff;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * The shards that an owner has recently declined with {@code resign()}. Balancing must not move such a shard back, and
@@ -22,7 +24,10 @@ final class DeclinedShards {
     private static final int MAX_IMMEDIATE_GRANTS = 2;
     private static final ExponentialBackoff GRANT_DELAY_MILLIS = new ExponentialBackoff(250, 16_000);
 
-    private record Decline(long timeMillis, int repetitionCount, long grantMillis) {}
+    private static final int MAX_DECLINER_COUNT = 32;
+
+    /** {@code workerIds} are those that have declined the shard, the latest first. */
+    private record Decline(long timeMillis, int repetitionCount, long grantMillis, List<Long> workerIds) {}
 
     /** In the order of their times. */
     private final Int2ObjectLinkedOpenHashMap<Decline> declinesByIndex = new Int2ObjectLinkedOpenHashMap<>(0);
@@ -30,19 +35,29 @@ final class DeclinedShards {
     private final Int2ObjectMap<Decline> delayedByIndex = new Int2ObjectOpenHashMap<>(0);
     private long nextGrantMillis = SetPlanner.NEVER;
 
-    void recordDecline(int index, long nowMillis) {
+    void recordDecline(int index, long workerId, long nowMillis) {
         Decline last = declinesByIndex.get(index);
         int repetitionCount =
                 last == null || nowMillis > last.grantMillis() + REPETITION_MILLIS ? 0 : last.repetitionCount() + 1;
         long delayMillis = repetitionCount < MAX_IMMEDIATE_GRANTS
                 ? 0
                 : GRANT_DELAY_MILLIS.getDelay(repetitionCount - MAX_IMMEDIATE_GRANTS);
-        Decline decline = new Decline(nowMillis, repetitionCount, nowMillis + delayMillis);
+        List<Long> workerIds = Stream.concat(Stream.of(workerId), getDeclinerIds(index).stream())
+                .distinct()
+                .limit(MAX_DECLINER_COUNT)
+                .toList();
+        Decline decline = new Decline(nowMillis, repetitionCount, nowMillis + delayMillis, workerIds);
         declinesByIndex.putAndMoveToLast(index, decline);
         if (delayMillis > 0) {
             delayedByIndex.put(index, decline);
             nextGrantMillis = Math.min(nextGrantMillis, decline.grantMillis());
         }
+    }
+
+    /** Returns the workers that have recently declined the shard, the latest first. */
+    List<Long> getDeclinerIds(int index) {
+        Decline decline = declinesByIndex.get(index);
+        return decline == null ? List.of() : decline.workerIds();
     }
 
     boolean isDeclined(PlannedShard shard) {

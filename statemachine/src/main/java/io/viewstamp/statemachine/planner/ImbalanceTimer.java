@@ -32,18 +32,21 @@ final class ImbalanceTimer {
     /** 1 if the worker has last received a shard, -1 if it has last given one, and 0 at first. */
     private int lastDirection;
 
-    /**
-     * Records the worker's present imbalance, and returns true if an attempt to correct it is due.
-     *
-     * @param isUrgent the imbalance need not have lasted, unless the worker has been through a cycle
-     */
-    boolean tryStartAttempt(Imbalance newImbalance, boolean isUrgent, long nowMillis) {
+    void recordImbalance(Imbalance newImbalance, long nowMillis) {
         if (newImbalance != imbalance) {
             imbalance = newImbalance;
             imbalanceStartMillis = nowMillis;
             nextAttemptMillis = nowMillis;
             attemptCount = 0;
         }
+    }
+
+    /**
+     * Returns true if an attempt to correct the recorded imbalance is due.
+     *
+     * @param isUrgent the imbalance need not have lasted, unless the worker has been through a cycle
+     */
+    boolean tryStartAttempt(boolean isUrgent, long nowMillis) {
         if (imbalance == Imbalance.NONE) {
             return false;
         }

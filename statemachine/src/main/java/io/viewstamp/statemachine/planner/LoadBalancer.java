@@ -87,8 +87,8 @@ final class LoadBalancer {
         List<PlannedWorker> dueWorkers = new ArrayList<>();
         for (PlannedWorker worker : newShares.workers) {
             boolean isUrgent = isInitial || isNearlyEmpty(worker);
-            Imbalance imbalance = areLoadsFrozen && !isUrgent ? Imbalance.NONE : findImbalance(worker);
-            if (worker.imbalanceTimer.tryStartAttempt(imbalance, isUrgent, nowMillis)) {
+            worker.imbalanceTimer.recordImbalance(findImbalance(worker), nowMillis);
+            if ((isUrgent || !areLoadsFrozen) && worker.imbalanceTimer.tryStartAttempt(isUrgent, nowMillis)) {
                 dueWorkers.add(worker);
             }
         }

@@ -144,7 +144,7 @@ final class Placement {
     /** The caller must then call {@link #place}. */
     void recordDecline(PlannedShard shard, long nowMillis) {
         declines = declines.equals(DeclinedShards.EMPTY) ? new DeclinedShards() : declines;
-        declines.recordDecline(shard.index, nowMillis);
+        declines.recordDecline(shard.index, shard.view.assigneeId(), nowMillis);
     }
 
     void removeWorker(PlannedWorker worker) {

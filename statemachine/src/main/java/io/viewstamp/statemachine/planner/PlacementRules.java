@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,7 @@ final class PlacementRules {
             PlannedWorker donor = shard.assignee;
             // The nominal share is too small if other workers are limited, so a return that is no less even counts too.
             boolean isEven = donor == null
-                    ? placement.order.findOtherReceiver(shard.index, worker) == null
+                    ? placement.order.findOtherReceiver(shard.index, List.of(worker)) == null
                     : (2.0 * load + shard.load) / worker.getWeight()
                             <= (2.0 * donorLoads.computeIfAbsent(donor, PlannedWorker::getLoad) - shard.load)
                                     / donor.getWeight();
@@ -253,10 +254,20 @@ final class PlacementRules {
             return;
         }
         PlannedWorker standby = findStandby(shard, true);
-        PlannedWorker receiver = placement.order.findOtherReceiver(shard.index, donor);
-        if (standby != null) {
+        List<PlannedWorker> decliners = placement.declines.getDeclinerIds(shard.index).stream()
+                .map(placement::findWorker)
+                .filter(Objects::nonNull)
+                .toList();
+        if (standby != null && !decliners.contains(standby)) {
             assignToStandby(shard, standby);
-        } else if (receiver != null) {
+            return;
+        }
+        // If all have declined it, it goes to the one that did so first.
+        PlannedWorker receiver = null;
+        for (int count = decliners.size(); receiver == null && count > 0; count--) {
+            receiver = placement.order.findOtherReceiver(shard.index, decliners.subList(0, count));
+        }
+        if (receiver != null) {
             placement.assign(shard, receiver);
         }
     }

@@ -30,7 +30,10 @@ final class ShardLoads {
     /** The mean is falling if it is below this part of its recent maximum. */
     private static final double FALLING_MEAN_RATIO = 0.9;
 
-    /** The time in which that maximum decays by a factor of e. */
+    /** The fall has ended if the mean exceeds its minimum by this factor. */
+    private static final double RISING_MEAN_RATIO = 1.02;
+
+    /** The time in which the mean's maximum decays by a factor of e. */
     private static final double PEAK_DECAY_MILLIS = 120_000;
 
     private static final int NO_SWEEP = -1;
@@ -44,8 +47,12 @@ final class ShardLoads {
     private int checkedReportCount;
     private boolean isComplete;
     private double meanLoad;
-    private double peakMeanLoad;
-    private long peakMillis;
+
+    /** The mean's recent maximum or, during a freeze, its value at the last halving. */
+    private double referenceLoad;
+
+    private long referenceMillis;
+    private double minFrozenLoad;
 
     /** {@link SetPlanner#NEVER} unless {@link #areLoadsFrozen}. */
     private long freezeEndMillis = SetPlanner.NEVER;
@@ -81,7 +88,7 @@ final class ShardLoads {
     }
 
     /**
-     * Returns true while the placement keeps earlier loads: from a fall of the mean until the averages have followed it, and
+     * Returns true while the placement keeps earlier loads: from a fall of the mean until the averages have followed it or it rises, and
      * while it is 0. Each average follows its own reports, so their ratios are arbitrary until then.
      */
     boolean areLoadsFrozen() {
@@ -155,14 +162,36 @@ final class ShardLoads {
     }
 
     private void updateFreeze(boolean isMeanKnown, long nowMillis) {
-        double peakLoad = peakMeanLoad * Math.exp(Math.min(0, peakMillis - nowMillis) / PEAK_DECAY_MILLIS);
-        if (isMeanKnown && (areLoadsFrozen() ? meanLoad == 0 : meanLoad < FALLING_MEAN_RATIO * peakLoad)) {
-            freezeEndMillis = nowMillis + LoadAverages.MEMORY_MILLIS;
-        } else if (!isMeanKnown || (areLoadsFrozen() ? nowMillis >= freezeEndMillis : meanLoad >= peakLoad)) {
-            freezeEndMillis = SetPlanner.NEVER;
-            peakMeanLoad = isMeanKnown ? meanLoad : 0;
-            peakMillis = nowMillis;
+        if (!isMeanKnown) {
+            endFreeze(0, nowMillis);
+        } else if (!areLoadsFrozen()) {
+            double peakLoad = referenceLoad * Math.exp(Math.min(0, referenceMillis - nowMillis) / PEAK_DECAY_MILLIS);
+            if (meanLoad < FALLING_MEAN_RATIO * peakLoad) {
+                freezeEndMillis = nowMillis + LoadAverages.MEMORY_MILLIS;
+                minFrozenLoad = meanLoad;
+            } else if (meanLoad >= peakLoad) {
+                endFreeze(meanLoad, nowMillis);
+            }
+        } else {
+            minFrozenLoad = Math.min(minFrozenLoad, meanLoad);
+            if (meanLoad == 0) {
+                freezeEndMillis = nowMillis + LoadAverages.MEMORY_MILLIS;
+            } else if (meanLoad < referenceLoad / 2) {
+                // The last remainders of a deep fall have the most arbitrary ratios, so each halving extends the
+                // freeze.
+                freezeEndMillis = Math.max(freezeEndMillis, nowMillis + LoadAverages.MEMORY_MILLIS / 2);
+                referenceLoad = meanLoad;
+            } else if (nowMillis >= freezeEndMillis
+                    || (minFrozenLoad > 0 && meanLoad > RISING_MEAN_RATIO * minFrozenLoad)) {
+                endFreeze(meanLoad, nowMillis);
+            }
         }
+    }
+
+    private void endFreeze(double newReferenceLoad, long nowMillis) {
+        freezeEndMillis = SetPlanner.NEVER;
+        referenceLoad = newReferenceLoad;
+        referenceMillis = nowMillis;
     }
 
     private void checkCoverage(int reportedCount, long nowMillis) {

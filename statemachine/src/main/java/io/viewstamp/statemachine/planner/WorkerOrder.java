@@ -176,10 +176,10 @@ final class WorkerOrder {
 
     /** Returns the best available worker other than {@code excluded} that has capacity and accepts {@code index}. */
     @Nullable
-    PlannedWorker findOtherReceiver(int index, PlannedWorker excluded) {
+    PlannedWorker findOtherReceiver(int index, List<PlannedWorker> excluded) {
         updateRanks();
-        // The next query ranks it again.
-        invalidate(excluded);
+        // The next query ranks them again.
+        excluded.forEach(WorkerOrder::invalidate);
         PlannedWorker best = findBestReceiver(index, true);
         return best != null && best.isAtLeast(Availability.AVAILABLE) ? best : null;
     }

@@ -7,6 +7,7 @@ import io.viewstamp.statemachine.TestFleet.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,16 @@ class LoadChangeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {23, 26, 29, 32, 35, 38})
+    void dropToZeroMovesNothingAtAnyPhaseOfTheAverages(int activeSeconds) {
+        fleet.start(4);
+        runReports(1000L * activeSeconds, (_, _) -> FULL_LOAD);
+
+        assertThat(runReports(100_000, (_, _) -> 0) + runReports(100_000, (_, _) -> FULL_LOAD))
+                .isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void newWorkerOfAnIdleSetGetsItsShare(int activeShardCount) {
         List<Member> members = fleet.start(4);
@@ -66,6 +77,19 @@ class LoadChangeTest {
         fleet.join(fleet.createJoin("added"));
         runReports(60_000, idleLoads);
         assertThat(fleet.getLoads()).allMatch(count -> count >= 0.75 * SHARD_COUNT / 5 && count <= SHARD_COUNT / 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 35, 38, 40, 42, 45, 60, 80})
+    void shiftIsBalancedWhileTheTotalSwings(int periodSeconds) {
+        List<Integer> heavyShards = fleet.start(4).getFirst().getShards();
+        DoubleSupplier total = () -> 1 + 0.5 * Math.sin(2 * Math.PI * fleet.group.nowMillis / (1000.0 * periodSeconds));
+        runReports(20_000, (_, _) -> total.getAsDouble());
+        loaded.loads = shard -> heavyShards.contains(shard) ? 2.2 : 0.6;
+
+        runReports(120_000, (_, shard) -> total.getAsDouble() * loaded.loads.applyAsDouble(shard));
+
+        assertThat(loaded.computeMaxRatio(loaded.loads)).isLessThan(1.15);
     }
 
     @Test

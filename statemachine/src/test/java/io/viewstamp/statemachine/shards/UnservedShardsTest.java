@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestFleet.Member;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,25 @@ class UnservedShardsTest {
         fleet.runFor(BATCH_MILLIS);
 
         assertThat(fleet.getOwners()).containsEntry(shard, isPinned ? "w1" : "w0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void declinedShardReachesTheOnlyWorkerThatKeepsIt(int keeperIndex) {
+        fleet.shardCount = 14;
+        List<Member> workers = new ArrayList<>(fleet.start(3));
+        Member keeper = workers.remove(keeperIndex);
+        List<Integer> shards =
+                workers.stream().map(worker -> worker.getShards().getFirst()).toList();
+
+        for (int shard : shards) {
+            for (int step = 0; step < 10; step++) {
+                workers.forEach(worker -> worker.resignShard(shard, ShardResignReason.SHARD_RESIGN_REASON_DECLINED));
+                fleet.runFor(100);
+            }
+        }
+
+        assertThat(keeper.getShards()).containsAll(shards);
     }
 
     @ParameterizedTest
