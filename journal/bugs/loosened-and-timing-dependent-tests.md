@@ -10,7 +10,7 @@
 | `SlowLearnerTest` | The same | The same |
 | `ControlLimitsTest`, records of deleted namespaces and removed nodes | The same, twice | The same |
 | `PrimaryPlacementTest`, three nodes | A ratio of 1.3 instead of 1.25 | 1.25, which that seed now meets by chance: 9 of 24 seeds miss it, and the worst has 1.58. So the documented 1.3 was wrong too. An expected failure runs those seeds. |
-| The simulator's `PlacementTest`, late successor | Eight stalls instead of one | The case of one stall is an expected failure. |
+| The simulator's `PlacementTest`, late successor | Eight stalls instead of one | The case of one stall has its own test, and [is fixed](failover-ignores-one-stall.md). |
 | `DetectionTest`, earlier pauses | 100 ms instead of 85 | 85 ms; 24 of 24 seeds pass. |
 | `StoppingNodeTest` | A handshake of 140 ms instead of 600 | 600 ms. The scripted transport now reports the accepted connection, as a real one does. |
 | Python's callbacks that compute | Replaced by a unit test | Both exist. Under load and stalls, 30 runs used 8 to 12 threads, of 49 allowed. Why it had once failed is unknown. |

@@ -11,7 +11,6 @@ Each test asserts the correct behaviour, is marked as expected to fail, and pass
 | The balancer can undo `namespace move _catalog` | [The command records no chosen nodes.](balancer-undoes-catalog-move.md) | `MoveCommandTest.moveOfTheCatalogRecordsItsNodes` |
 | The replicas of a running import are not repaired | [A pending group has no descriptor.](import-replicas-are-not-repaired.md) | `PendingGroupRepairTest.importSurvivesTwoDiskReplacementsInTurn` |
 | An interrupted `namespace move` drops the chosen nodes | [The command makes three calls.](interrupted-move-drops-chosen-nodes.md) | `MoveCommandTest.terminatedMoveLeavesTheOldOrTheNewChosenNodes` |
-| A restored link gets no probation | `PeerRecord.computeDecayedComplaint` drops the kinds `UNREACHABLE` and `STALLED` at once, on purpose. The manual names no such exception. | `LinkProbationTest.balancerAvoidsARestoredLinkForTwoMinutes` |
 
 ## Bugs that no longer show
 

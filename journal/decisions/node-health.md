@@ -124,5 +124,5 @@ ten times a second before a complaint. No seed of 24 then had a verdict. The cos
 - A slow CPU that is fully used, as after thermal throttling, counts as overload and not as sickness. It gives away primaries only if its request rate is above the mean.
 - A load that rises slowly to saturation without using a core can cause a verdict. The successor must not be on probation, so the primary moves at most once to each member per probation.
 - While many nodes are on probation, a node that stays slow keeps its primaries, unless it is starved.
-- One stall of a successor no longer makes a view change skip it. The old mechanism did that for 5 s.
+- One stall of a successor no longer made a view change skip it, until [that was restored](../bugs/failover-ignores-one-stall.md).
 - Lag is no signal of its own: a backup lags because its link, loop or disk is slow, which are measured.

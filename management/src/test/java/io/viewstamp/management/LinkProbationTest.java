@@ -4,7 +4,6 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,6 @@ class LinkProbationTest {
     private final TestCluster cluster = TestCluster.create(7, 7, 28);
 
     @Test
-    @ExpectedFailure("A complaint about an unreachable peer ends without a probation")
     void balancerAvoidsARestoredLinkForTwoMinutes() {
         cluster.runFor(ofSeconds(15));
         cluster.cutLinks = (from, to) -> from != to && LINK_ENDS.contains(from.name) && LINK_ENDS.contains(to.name);

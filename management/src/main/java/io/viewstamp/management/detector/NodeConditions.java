@@ -10,13 +10,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
-/** Keeps what this node and its peers report about themselves in their heartbeats: whether they load or warm up. */
+/** Keeps what this node and its peers report about themselves in their heartbeats: whether they load, warm up or have stalled. */
 public final class NodeConditions {
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(30);
 
     /** About the time that the JVM needs to compile the hot methods on a busy machine. */
     private static final long WARM_UP_NANOS = SECONDS.toNanos(60);
+
+    /** Half of the stall at which a node counts as failed. */
+    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long STALL_REPORT_NANOS = SECONDS.toNanos(5);
 
     private record Report(NodeCondition condition, long receivedNanos) {}
 
@@ -25,22 +30,25 @@ public final class NodeConditions {
     private final BooleanSupplier hasLoadingReplica;
     private final long startNanos;
     private final Map<String, Report> reports = new TreeMap<>();
+    private long stallReportEndNanos;
 
     public NodeConditions(String ownName, ManagerHost host, BooleanSupplier hasLoadingReplica) {
         this.ownName = ownName;
         this.host = host;
         this.hasLoadingReplica = hasLoadingReplica;
         startNanos = host.getNanoTime();
+        stallReportEndNanos = startNanos;
     }
 
     public void start() {
         takeSample();
     }
 
-    /** Returns the nodes that have a loading or recovering replica, or cannot free their logs. */
-    public List<String> listLoadingNodes() {
+    /** Returns the nodes that have a loading or recovering replica, cannot free their logs, or have stalled recently. */
+    public List<String> listImpairedNodes() {
         return reports.keySet().stream()
-                .filter(node -> getCondition(node).getLoading())
+                .filter(node ->
+                        getCondition(node).getLoading() || getCondition(node).getRecentlyStalled())
                 .toList();
     }
 
@@ -68,11 +76,15 @@ public final class NodeConditions {
 
     private void takeSample() {
         long nowNanos = host.getNanoTime();
+        if (host.getLoopStallNanos() >= MIN_STALL_NANOS) {
+            stallReportEndNanos = nowNanos + STALL_REPORT_NANOS;
+        }
         putReport(
                 ownName,
                 NodeCondition.newBuilder()
                         .setLoading(hasLoadingReplica.getAsBoolean() || host.cannotFreeLog())
                         .setWarmingUp(nowNanos - startNanos < WARM_UP_NANOS)
+                        .setRecentlyStalled(stallReportEndNanos - nowNanos > 0)
                         .build());
         reports.values().removeIf(report -> nowNanos - report.receivedNanos() > REPORT_LIFETIME_NANOS);
         host.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);

@@ -203,7 +203,7 @@ public final class HealthModel {
         saturatedNodes = saturations.listRecentNodes(host.getNanoTime());
         lastingSaturatedNodes = saturations.listLastingNodes();
         overloaded = isMajorityFaulty || observer.isMedianPeerOverloaded() || isMajoritySaturated();
-        Set<String> impairedNodes = new TreeSet<>(conditions.listLoadingNodes());
+        Set<String> impairedNodes = new TreeSet<>(conditions.listImpairedNodes());
         impairedNodes.addAll(recent.nodes().keySet());
         ClusterHealth next = new ClusterHealth(present.nodes(), present.links(), impairedNodes);
         boolean healthChanged = !next.equals(health);

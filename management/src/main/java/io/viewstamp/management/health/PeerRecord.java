@@ -155,13 +155,10 @@ final class PeerRecord {
         }
     }
 
-    /** One outage causes no probation; repeated ones cause a complaint of their own. */
     private @Nullable Complaint computeDecayedComplaint(Complaint previous, long healthyNanos) {
-        if (previous.getKind() == Kind.UNREACHABLE || previous.getKind() == Kind.STALLED) {
-            probationNanos = 0;
-            return null;
-        }
-        Stage stage = healthyNanos < HOLD_NANOS ? Stage.ACTIVE : Stage.PROBATION;
+        // A heartbeat proves the end of an outage, while a delay can pause between two samples.
+        boolean isOutage = previous.getKind() == Kind.UNREACHABLE || previous.getKind() == Kind.STALLED;
+        Stage stage = !isOutage && healthyNanos < HOLD_NANOS ? Stage.ACTIVE : Stage.PROBATION;
         return healthyNanos < probationNanos
                 ? previous.toBuilder().setStage(stage).build()
                 : null;

@@ -7,7 +7,6 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.simulator.disk.SimulatedDisk;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +63,6 @@ class PlacementTest {
 
     /** A stall of 900 ms is too short to count as a failure. */
     @Test
-    @ExpectedFailure("a view change does not skip a successor whose event loop has stalled once")
     void failoverSkipsASuccessorAfterOneStall() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"));
