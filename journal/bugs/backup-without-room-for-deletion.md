@@ -4,7 +4,7 @@
 
 **Symptom.** No member had the disk space for a checkpoint, one backup had fallen behind, and another member failed. The namespace then accepted no write, not even a deletion.
 
-**Causes.** There are two, and the test that was expected to fail showed the second.
+**Causes.** There are two.
 
 1. The backup's window closed before it had received the entries that precede the deletion.
 2. The others had written a checkpoint and dropped entries that the backup lacked. It needed their checkpoint, and had no disk space for it.
@@ -15,6 +15,25 @@
 
 **Cost.** Until that checkpoint, only the primary has the state.
 
-**Open.** The second cause remains, with the expected failure `deletionFreesAnOvercommittedGroupWhoseQuorumNeedsALaggingBackup`. The backup cannot delete its own checkpoint first, since the quorum counts on what it has acknowledged.
-Keeping its entries without a limit would stop the group whenever one disk is full. Backups could at least keep them as long as the primary does; that was not tried.
-`FullDiskQuorumTest.laggingBackupCatchesUpWhileAWipedMemberRecovers` met this case in 1 of 32 runs, through the random threshold of a checkpoint. Its options now exclude that checkpoint.
+## The second cause
+
+My first argument was that the backup cannot delete its own checkpoint, since the quorum counts on what it has acknowledged. That is wrong for a checkpoint beyond the backup's whole log.
+A quorum without the backup has committed that op-number, in a view that is no earlier than the backup's last normal one. Every view change hears from one of those members, whose log is greater than the backup's with or without its entries.
+So the backup may drop its checkpoint and log and keep voting, as long as it keeps its metadata. A recovering member may not, since it may have forgotten an acknowledgement.
+
+**Fix.** A member that the quorum needs, and that has no room for an offered checkpoint or for its missing entries, asks its source for a checkpoint at the commit number. If that fits only in place of its own, it discards its state first (`StateTransfer`).
+
+| Option | Verdict |
+|---|---|
+| Keep the backup's entries on the others | Without a limit, one full disk stops the group. Any limit only postpones the bug. |
+| Discard for the checkpoint that the source already has | Built first, and passed the old test. On a simulated disk with a real capacity it failed for one of two seeds: the log after that checkpoint had about 18 MB, and the backup 2 MB free. |
+| Discard also while the others are a quorum | Not built. The member would download the state once per checkpoint, and a forced recovery could find it empty at any time. |
+| Count the discarded log as free space | Not built. The WAL keeps its spare segments, so the member could discard its state in vain. |
+
+**Tests.** `deletionFreesAnOvercommittedGroupWhoseQuorumNeedsALaggingBackup`, and `FullDiskQuorumTest.backupWithoutRoomFor...`, also with a failed primary and a restart during the download.
+`RandomScheduleTest` runs its seeds also with small disks. It missed the removal of the condition on the op-number, which `SmallDiskTest` catches.
+`laggingBackupCatchesUpWhileAWipedMemberRecovers` has its original checkpoint threshold again. On three processes with 100 MB of keys and 60 MB free on one backup, a deletion had failed for 40 s after the kill of another member, and now succeeded within 2 s.
+
+**Cost.** Writes wait for one checkpoint and its download. If the source is lost for good meanwhile, a forced recovery finds no old state on the backup.
+
+**Limit.** The backup's disk must hold the current checkpoint in place of its own. A disk that cannot store the state at all cannot be part of a quorum.

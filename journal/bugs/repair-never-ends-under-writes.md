@@ -23,7 +23,7 @@ replies are less than 5 s apart. `slowLearnerLeavesClientsAMinimumRate` requires
 
 **Cost.** Writes slow down to half of a slower learner's rate during its catch-up, and wait up to 5 s for one that stalls.
 
-## A stated limit: a learner below 0.8 MB/s
+## A learner below 0.8 MB/s
 
 **Found by** another independent tester (a model). Under 500 puts of 1 KiB a second, a spare node with syncs of 1.2 s or a link of 2 Mbit/s stayed a learner. No call failed.
 
@@ -34,7 +34,15 @@ whose client waits for its writes, the repair then ended at 250-700 KB/s. On rea
 With the slow link the clients were slowed to 95-190 puts a second, and 21,527 calls had failed after 105 s. That is worse than the bug, so the change was undone.
 A member that is slower than the load would also fall behind again once it had joined.
 
-**Why it is a limit.** A learner that fetches less than the clients write never catches up, so the only remedy is to slow the clients to its rate. Until its next reply, a very slow learner looks like one that
-has stalled for good, and following it without a lower bound would let a node that is no member stop the namespace. The bound could be another number, but some bound must exist.
+**Wrong conclusion.** A learner that fetches less than the clients write never catches up, and clients cannot be slowed to any rate, so I called it a limit. But the repair need not wait for it.
+A lagging member is better than a dead one: once the quorum needs it, the writes wait and it catches up, whereas a learner would leave the group without a quorum for good.
 
-**Test.** `SlowLearnerTest` shows that no write fails, and that the learner joins once the writes end.
+**Fix.** A learner replaces an unreachable member as soon as clients have outrun it between two of its replies (`LearnerLag.isOutrun`). It votes only once it has the epoch's first state, like any new member. A move of a healthy member still waits.
+
+At first the new member then changed its source after 60 ms without a reply, lost the log that the primary kept for it, and downloaded four checkpoints: over 200 s after the writes had ended, instead of 120 s. It now stays with the first source for 5 s.
+
+**Tests.** `SlowLearnerTest`: the member is replaced under writes, no write fails, it catches up once they end, and the group survives a further failure.
+
+**Cost.** The new member lags for as long as clients write more than it fetches. After a further failure, the group waits for that lag: under 150 s in the test, at 250 KB/s.
+
+**Not covered.** A learner reports no progress during a checkpoint's download. If clients write 256 MiB during one download, it starts again.

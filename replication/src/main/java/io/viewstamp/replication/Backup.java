@@ -138,7 +138,8 @@ final class Backup implements Role {
     private void onCommit(Commit commit) {
         state.commitThrough(Math.min(commit.commitNumber(), state.getOpNumber()));
         acknowledge(state.getOpNumber() < commit.sentOpNumber());
-        if (state.getOpNumber() < commit.baseOpNumber() && transfer == null) {
+        if (transfer == null
+                && (state.getOpNumber() < commit.baseOpNumber() || context.isBlockingQuorum(commit.commitNumber()))) {
             transfer = StateTransfer.fetchCommitted(context, primary, commit.commitNumber());
         }
     }

@@ -11,9 +11,19 @@ public interface Checkpoints {
     /** Opens the checkpoint that the last {@link ReplicaStorage#rewrite} named. It stays readable until closed. */
     Reader openReader(long opNumber);
 
+    /** Asks for a checkpoint at the commit number. Returns false if the host cannot write one. The request is repeated. */
+    default boolean tryRequestCheckpoint() {
+        return false;
+    }
+
     /** Returns false if a download of {@code sizeBytes} must wait for disk space or memory. The offer is repeated. */
     default boolean canReceive(long sizeBytes) {
         return true;
+    }
+
+    /** Returns true if a download of {@code sizeBytes} can start once this replica has discarded its own checkpoint. */
+    default boolean canReceiveAfterDiscard(long sizeBytes) {
+        return false;
     }
 
     /** Starts to receive another replica's checkpoint file. */

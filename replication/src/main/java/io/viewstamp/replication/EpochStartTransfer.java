@@ -12,10 +12,13 @@ final class EpochStartTransfer {
     private final ReplicaContext context;
     private final List<String> sources;
     private int attemptCount;
+    private long stallTimeoutMillis;
     private StateTransfer transfer;
 
-    EpochStartTransfer(ReplicaContext context) {
+    /** @param continuesTransfer the first source keeps its log for an earlier transfer, whose replies may be slow */
+    EpochStartTransfer(ReplicaContext context, boolean continuesTransfer) {
         this.context = context;
+        stallTimeoutMillis = continuesTransfer ? Timeouts.TRANSFER_STALL_MILLIS : STALL_TIMEOUT_MILLIS.getDelay(0);
         sources = Stream.concat(
                         context.getMembers().stream(), context.metadata.configuration.previousMembers().stream())
                 .distinct()
@@ -34,8 +37,9 @@ final class EpochStartTransfer {
 
     void tick() {
         transfer.tick();
-        if (transfer.isStalled(STALL_TIMEOUT_MILLIS.getDelay(attemptCount / sources.size()))) {
+        if (transfer.isStalled(stallTimeoutMillis)) {
             transfer = startTransfer(context, sources.get(++attemptCount % sources.size()));
+            stallTimeoutMillis = STALL_TIMEOUT_MILLIS.getDelay(attemptCount / sources.size());
         }
     }
 }

@@ -94,7 +94,7 @@ final class GroupRecovery {
         }
         if (!votes.hasEpochStart() && epochStartTransfer == null) {
             context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_FETCHED_EPOCH_START);
-            epochStartTransfer = new EpochStartTransfer(context);
+            epochStartTransfer = new EpochStartTransfer(context, false);
         }
         if (votes.hasEpochStart()) {
             transfer = votes.fetchGreatestLog();

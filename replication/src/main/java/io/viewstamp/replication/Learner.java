@@ -45,6 +45,10 @@ final class Learner implements Role {
         reportProgress();
     }
 
+    boolean isFetching() {
+        return transfer != null;
+    }
+
     private void reportProgress() {
         context.broadcast(new LearnerProgress(context.state.getCommitNumber()));
     }

@@ -2,7 +2,8 @@ package io.viewstamp.replication;
 
 /**
  * The primary's knowledge of one incarnation of a learner. While the learner fetches the log, clients may append only
- * half as many bytes as it fetches, so it catches up even if it is slower than they are.
+ * half as many bytes as it fetches, so it catches up even if it is slower than they are. That limit ends
+ * between the replies of a very slow learner, which clients can therefore outrun.
  */
 final class LearnerLag {
     private static final int CAUGHT_UP_LAG_BYTES = 1024 * 1024;
@@ -22,6 +23,11 @@ final class LearnerLag {
     /** A learner that makes no progress must not delay writes. */
     private long throttleEndMillis;
 
+    /** The lag when the learner last reported progress. */
+    private long reportedLagBytes = Long.MAX_VALUE;
+
+    private boolean isOutrun;
+
     LearnerLag(ReplicaContext context, long incarnation) {
         this.incarnation = incarnation;
         clock = context.clock;
@@ -33,6 +39,8 @@ final class LearnerLag {
         if (reportedCommitNumber > commitNumber) {
             long previousOffset = fetchedOffset;
             fetchedOffset = state.log.getEndOffset(reportedCommitNumber);
+            isOutrun = reportMillis >= throttleEndMillis && getLagBytes() >= reportedLagBytes;
+            reportedLagBytes = getLagBytes();
             maxLagBytes = reportMillis < throttleEndMillis
                     ? Math.max(CAUGHT_UP_LAG_BYTES, maxLagBytes - (fetchedOffset - previousOffset) / 2)
                     : getLagBytes() + INITIAL_ALLOWANCE_BYTES;
@@ -52,6 +60,11 @@ final class LearnerLag {
     boolean isCaughtUp() {
         return hasReportedWithin(Timeouts.MAX_RETRY_MILLIS)
                 && state.getCommittedBytesAfter(commitNumber) <= CAUGHT_UP_LAG_BYTES;
+    }
+
+    /** Returns true if clients have appended at least as much as the learner has fetched between its last two advances. */
+    boolean isOutrun() {
+        return isOutrun && hasReportedWithin(Timeouts.MAX_RETRY_MILLIS);
     }
 
     boolean hasReportedWithin(long periodMillis) {

@@ -107,7 +107,13 @@ public sealed interface Message {
 
     // State transfer (section 5.2)
 
-    record GetState(long transferId, long afterOpNumber, boolean committedOnly) implements Message {}
+    /** No log begins before op-number 0, so the answer to a negative {@code afterOpNumber} is an offer. */
+    record GetState(long transferId, long afterOpNumber, boolean committedOnly) implements Message {
+        static final long STORED_CHECKPOINT = -1;
+
+        /** The sender has no room for the log after a checkpoint. Release 0.4.0 offers its stored checkpoint. */
+        static final long NEW_CHECKPOINT = -2;
+    }
 
     record NewState(long transferId, long firstOpNumber, List<byte[]> entries, long commitNumber) implements Message {
         private static final int BULK_THRESHOLD_BYTES = 128 * 1024;

@@ -404,7 +404,7 @@ final class Primary implements Role {
             return;
         }
         if (request.barrierOpNumber == 0) {
-            if (!request.areLearnersCaughtUp()) {
+            if (!request.areLearnersReady()) {
                 return;
             }
             request.appendBarrier();

@@ -97,9 +97,16 @@ final class ReconfigurationRequest {
                 current);
     }
 
-    boolean areLearnersCaughtUp() {
+    /**
+     * A learner that clients outrun may replace an unreachable member. It catches up once the quorum needs it, because the
+     * writes then wait, whereas the unreachable member would leave the group without a quorum.
+     */
+    boolean areLearnersReady() {
+        boolean replacesFailedMember =
+                context.getOtherMembers().stream().anyMatch(node -> !includes(node) && !context.host.isReachable(node));
         return members.stream().allMatch(node -> context.getMembers().contains(node) || learners.containsKey(node))
-                && learners.values().stream().allMatch(LearnerLag::isCaughtUp);
+                && learners.values().stream()
+                        .allMatch(learner -> learner.isCaughtUp() || (replacesFailedMember && learner.isOutrun()));
     }
 
     /** Returns true if every learner has reported a moment ago, or since the barrier was appended. */

@@ -97,6 +97,19 @@ final class ReplicaContext {
         return reachableCount >= getQuorumSize();
     }
 
+    /** Returns true if the eligible members other than {@code member} are no quorum. */
+    boolean isNeededForQuorum(String member) {
+        return getMembers().stream()
+                        .filter(other -> !other.equals(member) && health.isEligible(other))
+                        .count()
+                < getQuorumSize();
+    }
+
+    /** Returns true if the quorum needs this member, which lacks entries up to {@code commitNumber} and has no room for them. */
+    boolean isBlockingQuorum(long commitNumber) {
+        return commitNumber > state.getOpNumber() && isWindowClosed() && isNeededForQuorum(self);
+    }
+
     String getPrimary() {
         return metadata.configuration.getPrimary(metadata.view);
     }
@@ -149,6 +162,13 @@ final class ReplicaContext {
 
     boolean isWindowClosed() {
         return host.getReceiveWindow() == ReceiveWindow.CLOSED;
+    }
+
+    /** Drops the state machine, the checkpoint and the log, and keeps the metadata. */
+    void discardState() {
+        discardDownload();
+        host.getCheckpoints().resetState();
+        state.resetToCheckpoint(0);
     }
 
     void discardDownload() {

@@ -46,6 +46,13 @@ final class StateSource {
 
     void onGetState(String node, GetState request, boolean includeUncommitted) {
         long afterOpNumber = request.afterOpNumber();
+        // No entry commits without a member that the quorum needs, so one checkpoint reaches the commit number.
+        if (afterOpNumber == GetState.NEW_CHECKPOINT
+                && state.getCommitNumber() > state.getCheckpointOpNumber()
+                && context.isNeededForQuorum(node)
+                && context.host.getCheckpoints().tryRequestCheckpoint()) {
+            return;
+        }
         if (afterOpNumber < state.log.getBaseOpNumber()) {
             Pin pin = pins.get(node);
             // A node that leaves an offer unused may have no memory for it, and a later checkpoint may be smaller.

@@ -35,6 +35,8 @@ final class StateTransfer {
     private long sourceCommitNumber;
     private boolean exhausted;
     private boolean digestRequested;
+    private boolean isOfferRefused;
+    private boolean isNewCheckpointRequested;
 
     private StateTransfer(ReplicaContext context, String source, long targetOpNumber, boolean committedOnly) {
         this.context = context;
@@ -113,13 +115,47 @@ final class StateTransfer {
         } else if (message instanceof CheckpointOffer offer
                 && offer.transferId() == id
                 && offer.opNumber() > getStagedOpNumber()
-                && !isDownloading()
-                && context.host.getCheckpoints().canReceive(offer.sizeBytes())) {
+                && !isDownloading()) {
+            onOffer(offer);
+        }
+    }
+
+    private void onOffer(CheckpointOffer offer) {
+        isOfferRefused = !context.host.getCheckpoints().canReceive(offer.sizeBytes())
+                && !(isNewCheckpointRequested && tryDiscardStateFor(offer));
+        if (!isOfferRefused) {
             staged.clear();
             stagedAfterOpNumber = state.getCommitNumber();
             context.discardDownload();
             context.download = new CheckpointDownload(context, source, offer.opNumber(), offer.sizeBytes());
+        } else if (!isNewCheckpointRequested && needsNewCheckpoint()) {
+            requestEntries();
         }
+    }
+
+    /** Returns true if the quorum waits for room on this member. A checkpoint without a later log needs the least. */
+    private boolean needsNewCheckpoint() {
+        return context.metadata.mode == Metadata.Mode.MEMBER
+                && ((isOfferRefused && context.isNeededForQuorum(context.self))
+                        || context.isBlockingQuorum(committedOnly ? targetOpNumber : sourceCommitNumber));
+    }
+
+    /**
+     * Frees the disk space for {@code offer}. A checkpoint beyond this member's log was
+     * committed by a quorum of other members, so this log is the greatest in no view change, and no commit depends on it.
+     * That does not hold for a recovering member, which may have forgotten an acknowledgement.
+     */
+    private boolean tryDiscardStateFor(CheckpointOffer offer) {
+        if (context.metadata.mode != Metadata.Mode.MEMBER
+                || offer.opNumber() <= state.getOpNumber()
+                || !context.host.getCheckpoints().canReceiveAfterDiscard(offer.sizeBytes())) {
+            return false;
+        }
+        // An open reader would keep the checkpoint's file.
+        context.stateSource.close();
+        context.discardState();
+        context.host.onEvent(ProtocolEvent.REDUNDANT_STATE_DISCARDED);
+        return true;
     }
 
     /** A whole reply could exceed the room that a window has once it is no longer open. The rest is requested again. */
@@ -240,11 +276,13 @@ final class StateTransfer {
     }
 
     private void requestEntries() {
-        digestRequested = canRequestDigest();
+        isNewCheckpointRequested = needsNewCheckpoint();
+        digestRequested = !isNewCheckpointRequested && canRequestDigest();
+        long afterOpNumber = isNewCheckpointRequested ? GetState.NEW_CHECKPOINT : getStagedOpNumber();
         monitor.sendRequest(
                 digestRequested
                         ? new GetLogDigest(id, getStagedOpNumber(), context.receivedEntries.getLastOpNumber())
-                        : new GetState(id, getStagedOpNumber(), committedOnly));
+                        : new GetState(id, afterOpNumber, committedOnly));
     }
 
     /** Replaces the log with the complete log of the view, and becomes normal in that view. */

@@ -6,9 +6,9 @@ final class Transitioning implements Role {
     private final EpochStartTransfer transfer;
     private final long startMillis;
 
-    Transitioning(ReplicaContext context) {
+    Transitioning(ReplicaContext context, boolean continuesTransfer) {
         this.context = context;
-        transfer = new EpochStartTransfer(context);
+        transfer = new EpochStartTransfer(context, continuesTransfer);
         startMillis = context.clock.getMillis();
     }
 

@@ -100,7 +100,7 @@ final class Transitions {
     private void resumeMember(boolean firstEntry) {
         Metadata metadata = context.metadata;
         if (!context.state.hasEpochStart()) {
-            setRole(new Transitioning(context));
+            setRole(new Transitioning(context, role instanceof Learner learner && learner.isFetching()));
             return;
         }
         if (!context.incarnationConfirmed) {
@@ -239,9 +239,7 @@ final class Transitions {
     void retire() {
         context.metadata.mode = Mode.RETIRED;
         setRole(new Retiring(context));
-        context.discardDownload();
-        context.host.getCheckpoints().resetState();
-        context.state.resetToCheckpoint(0);
+        context.discardState();
         context.host.onEvent(ProtocolEvent.REPLICA_RETIRED);
     }
 }

@@ -385,8 +385,9 @@ public final class ViewstampedReplica implements Replica {
     public void requestCheckpoint() {
         if (context.download == null && !context.isPrimary(context.self)) {
             context.checkpointRequestId = host.getRandom().nextLong();
-            // No log begins before op-number 0, so the answer is an offer.
-            context.send(context.getPrimary(), new Message.GetState(context.checkpointRequestId, -1, true));
+            context.send(
+                    context.getPrimary(),
+                    new Message.GetState(context.checkpointRequestId, Message.GetState.STORED_CHECKPOINT, true));
         }
     }
 

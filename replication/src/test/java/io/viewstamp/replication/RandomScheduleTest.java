@@ -24,18 +24,30 @@ class RandomScheduleTest {
 
     @Test
     void losesNoCommitAndConvergesAfterTheFaults() {
-        long firstSeed = Long.getLong("seed.first", 0);
-        Set<ProtocolEvent> events = ConcurrentHashMap.newKeySet();
-        LongStream.range(firstSeed, firstSeed + Long.getLong("seed.count", 1_000))
-                .parallel()
-                .forEach(seed -> events.addAll(new Schedule(seed).run()));
+        Set<ProtocolEvent> events = runSchedules(false);
 
         // Scripted tests cover the three events that are rare or outside the fault model.
         assertThat(events)
                 .containsAll(EnumSet.complementOf(EnumSet.of(
                         ProtocolEvent.GROUP_RECOVERY_FETCHED_EPOCH_START,
                         ProtocolEvent.INCARNATION_SUPERSEDED,
-                        ProtocolEvent.GROUP_RECOVERY_REFUSED)));
+                        ProtocolEvent.GROUP_RECOVERY_REFUSED,
+                        // Needs a small disk.
+                        ProtocolEvent.REDUNDANT_STATE_DISCARDED)));
+    }
+
+    @Test
+    void losesNoCommitIfMembersDiscardTheirStateForDiskSpace() {
+        assertThat(runSchedules(true)).contains(ProtocolEvent.REDUNDANT_STATE_DISCARDED);
+    }
+
+    private static Set<ProtocolEvent> runSchedules(boolean areDisksSmall) {
+        long firstSeed = Long.getLong("seed.first", 0);
+        Set<ProtocolEvent> events = ConcurrentHashMap.newKeySet();
+        LongStream.range(firstSeed, firstSeed + Long.getLong("seed.count", 1_000))
+                .parallel()
+                .forEach(seed -> events.addAll(new Schedule(seed).run(areDisksSmall)));
+        return events;
     }
 
     private static final class Schedule {
@@ -65,11 +77,13 @@ class RandomScheduleTest {
             NODE_NAMES.forEach(group::getNode);
         }
 
-        Set<ProtocolEvent> run() {
+        Set<ProtocolEvent> run(boolean areDisksSmall) {
             try {
+                group.nodes.values().forEach(node -> node.isDiskSmall = areDisksSmall);
                 for (int tick = 0; tick < 1_000; tick++) {
                     runTick();
                 }
+                group.nodes.values().forEach(node -> node.isDiskSmall = false);
                 liftFaults();
                 group.assertConverges();
                 return group.eventCounts.keySet();

@@ -38,6 +38,10 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints, ReadLe
     boolean exited;
     boolean isLoading;
     boolean diskTrusted = true;
+
+    /** The disk has room for only one checkpoint. */
+    boolean isDiskSmall;
+
     long syncMillis;
     ReceiveWindow receiveWindow = ReceiveWindow.OPEN;
     boolean decodesReceiveWindows = true;
@@ -212,6 +216,27 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints, ReadLe
             @Override
             public void close() {}
         };
+    }
+
+    @Override
+    public boolean tryRequestCheckpoint() {
+        Replica requested = replica;
+        callbacks.add(() -> {
+            if (requested.equals(replica)) {
+                writeCheckpoint();
+            }
+        });
+        return true;
+    }
+
+    @Override
+    public boolean canReceive(long sizeBytes) {
+        return !isDiskSmall || writtenDisk.checkpointOpNumber() == 0;
+    }
+
+    @Override
+    public boolean canReceiveAfterDiscard(long sizeBytes) {
+        return true;
     }
 
     @Override

@@ -206,6 +206,15 @@ public final class GroupCheckpoints implements Checkpoints {
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
     }
 
+    @Override
+    public boolean tryRequestCheckpoint() {
+        if (state.isLoading() || memory.lacksDiskSpace()) {
+            return false;
+        }
+        requestCheckpoint(runner.getReplica());
+        return true;
+    }
+
     /** Lets the WAL free its old segments, if it has asked for that. */
     public void rewriteIfRequested(Replica replica) {
         // The WAL may ask all groups at once, and each rewrite copies a log.
@@ -339,11 +348,21 @@ public final class GroupCheckpoints implements Checkpoints {
     @Override
     public boolean canReceive(long sizeBytes) {
         // A download writes chunk by chunk, so it does not delay the deletion of obsolete files.
-        isDownloadRefused = (lastReceiver != null && lastReceiver.isDiscarding())
+        isDownloadRefused = isDiscardingDownload()
                 || (writing && !canDuplicateState(sizeBytes))
                 || !disk.canReserve(sizeBytes, false);
         offerNanos = loop.getNanoTime();
         return !isDownloadRefused;
+    }
+
+    /** The storage queues the deletion of the file before the first chunk is requested. The WAL frees the log only later. */
+    @Override
+    public boolean canReceiveAfterDiscard(long sizeBytes) {
+        return !writing && !isDiscardingDownload() && disk.canReserve(sizeBytes - getCheckpointBytes(), false);
+    }
+
+    private boolean isDiscardingDownload() {
+        return lastReceiver != null && lastReceiver.isDiscarding();
     }
 
     /** Returns true while the checkpoint that a member keeps offering has to wait. */
@@ -364,6 +383,7 @@ public final class GroupCheckpoints implements Checkpoints {
         boolean lacksMemory = state.isUnloaded() || hasDownloadExceededMemory || !canDuplicateState(sizeBytes);
         boolean isDeferred = lacksMemory || (runner.hasLostState() && !immediateLoadingRequired);
         isSnapshotBlocked = lacksMemory;
+        isDownloadRefused = false;
         HeapReservation reservation = memory.createReservation();
         long maxStateBytes = memory.getLoadableStateBytes();
         AtomicBoolean exceedsMemory = new AtomicBoolean();

@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.CompactRequest;
 import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups whose quorum needs a member that is short of disk space. */
@@ -53,9 +56,7 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void laggingBackupCatchesUpWhileAWipedMemberRecovers(boolean isPrimary) {
-        // Each member writes one checkpoint during the large puts. A later one would drop the entries that the backup
-        // misses.
-        startCluster(createOptions(NamespaceOptions.DEFAULT, 9 << 20, 256 << 10, 16_384));
+        startCluster(createOptions(NamespaceOptions.DEFAULT, 2 << 20, 256 << 10, 16_384));
         IntStream.range(0, 20).forEach(index -> client.put("large" + index, VALUE.repeat(400)));
         ScriptedNode laggingBackup = cluster.getNode(backups.getFirst());
         exceedDiskLimit(laggingBackup);
@@ -68,6 +69,70 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
         assertDeletionSucceeds();
         assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
                 .anyMatch(member -> member.getStatus().equals("recovering"));
+    }
+
+    /** Returns a backup whose disk fails any write beyond its capacity, which has no room for a second checkpoint. */
+    private ScriptedNode startClusterWithSmallDisk() {
+        startCluster(createOptions(NamespaceOptions.DEFAULT, 1 << 20, 4 << 20, 16_384));
+        overwriteLargeKeys(240, "a");
+        cluster.runForMillis(5000);
+        ScriptedNode backup = cluster.getNode(backups.getFirst());
+        long capacityBytes = backup.disk.getUsedBytes() + (2 << 20);
+        // The window's margin is one WAL segment, which holds several Prepares only at its production size.
+        backup.disk.setCapacityBytes(capacityBytes + (1 << 20));
+        backup.setDiskProbe(() -> new DiskSpace(1L << 30, capacityBytes - backup.disk.getUsedBytes()));
+        cluster.runForMillis(1000);
+        return backup;
+    }
+
+    private void overwriteLargeKeys(int putCount, String character) {
+        IntStream.range(0, putCount).forEach(index -> client.put("large" + index % 20, character.repeat(200_000)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void backupWithoutRoomForTwoCheckpointsCompletesAQuorum(boolean isPrimaryKilled, boolean restartsDuringDownload) {
+        ScriptedNode backup = startClusterWithSmallDisk();
+        backup.pause(20_000);
+        overwriteLargeKeys(120, "b");
+        cluster.runForMillis(30_000);
+        assertThat(backup.countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED))
+                .isZero();
+
+        cluster.getNode(isPrimaryKilled ? primary : backups.getLast()).kill();
+        if (restartsDuringDownload) {
+            var _ = client.namespace.putAsync("key", "");
+            cluster.waitUntil(
+                    "the backup has discarded its state",
+                    () -> backup.countEvents(ProtocolEvent.REDUNDANT_STATE_DISCARDED) > 0);
+            cluster.runForMillis(100);
+            backup.kill();
+            backup.start();
+        }
+        cluster.runForMillis(10_000);
+
+        assertDeletionSucceeds();
+        assertThat(client.getValue("large19")).isEqualTo("b".repeat(200_000));
+    }
+
+    /** The primary still has the entries that the backup lacks, but they exceed the backup's free space. */
+    @Test
+    void backupWithoutRoomForItsMissingEntriesCompletesAQuorum() {
+        ScriptedNode backup = startClusterWithSmallDisk();
+        backup.pause(20_000);
+        client.await(client.namespace
+                .getRaw()
+                .execute(Command.newBuilder()
+                        .setCompact(CompactRequest.newBuilder().setRevision(client.put("key", "")))
+                        .build()));
+        overwriteLargeKeys(40, "b");
+        cluster.runForMillis(30_000);
+
+        cluster.getNode(backups.getLast()).kill();
+        cluster.runForMillis(10_000);
+
+        assertDeletionSucceeds();
+        assertThat(client.getValue("large19")).isEqualTo("b".repeat(200_000));
     }
 
     private void fillDisksWithLog() {

@@ -37,7 +37,6 @@ import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.statemachine.NamespaceOptions;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -425,8 +424,6 @@ class MemoryPressureTest extends ScriptedMemoryTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "the backup needs entries that the others have dropped, and has no disk space for their checkpoint")
     void deletionFreesAnOvercommittedGroupWhoseQuorumNeedsALaggingBackup() {
         assertDeletionSucceedsWithALaggingBackup(100);
     }

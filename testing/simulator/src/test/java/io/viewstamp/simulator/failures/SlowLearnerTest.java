@@ -7,9 +7,10 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.simulator.control.ScriptedCluster;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only spare node receives fewer bytes than the clients write. */
 class SlowLearnerTest extends ScriptedFailureTest {
@@ -18,19 +19,34 @@ class SlowLearnerTest extends ScriptedFailureTest {
     private static final List<String> MEMBERS = List.of("n1", "n2", "n3");
 
     @Test
-    void slowLearnerFailsNoWriteAndJoinsOnceTheWritesEnd() {
+    void slowLearnerFailsNoWriteAndCatchesUpOnceTheWritesEnd() {
         startReplacement();
+
         writeFor(30);
-        assertThat(listMembers()).contains("n3");
-        for (int round = 0; round < 20 && listMembers().contains("n3"); round++) {
+        assertThat(haveEqualCommitNumbers()).isFalse();
+
+        for (int round = 0; round < 20 && !haveEqualCommitNumbers(); round++) {
             cluster.runForMillis(10_000);
         }
-
         assertThat(listMembers()).containsExactlyInAnyOrder("n1", "n2", "n4");
+        assertThat(haveEqualCommitNumbers()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void memberThatJoinedWithALagCompletesAQuorumAfterAFurtherFailure(String failedNode) {
+        startReplacement();
+        writeFor(60);
+        long revision = client.await(client.client.getNamespace(NAME).putAsync("last", "value"));
+
+        cluster.getNode(failedNode).kill();
+        cluster.runForMillis(300_000);
+
+        assertThat(client.await(client.client.getNamespace(NAME).putAsync("next", "value")))
+                .isEqualTo(revision + 1);
     }
 
     @Test
-    @ExpectedFailure("a new member that fetches less than 0.8 MB/s joins only once the clients write less than that")
     void deadMemberIsReplacedUnderContinuousWrites() {
         startReplacement();
         for (int round = 0; round < 20 && listMembers().contains("n3"); round++) {
@@ -70,6 +86,14 @@ class SlowLearnerTest extends ScriptedFailureTest {
             client.startCalls(10, 10, index -> client.client.getNamespace(NAME).putAsync("key" + index, VALUE))
                     .forEach(client::await);
         }
+    }
+
+    private boolean haveEqualCommitNumbers() {
+        return cluster.getStatus("n1", NAME).getMembersList().stream()
+                        .map(MemberStatus::getCommitNumber)
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     private List<String> listMembers() {
