@@ -36,6 +36,8 @@ receive the same messages, which is none from anybody else. If they serve, they 
 Release 0.4.0 let them serve, called the bug an assumption, and inverted its tests. That was the wrong side: the argument shows only that one must choose, and a fault may cost time but never a right answer.
 They now [wait](../bugs/majority-of-nodes-serves-replaced-group.md). Any one node can recover the catalog together with new ones, so no smaller set than all intersects every forced recovery.
 
+`ReplacedMajorityTest.majorityServesWithoutAnOperatorAfterARestartWithoutTheThirdNode` states the first execution as an expected failure. It can pass only if the test of the second fails, or if forced recovery changes as below.
+
 | Option | Verdict |
 |---|---|
 | A forced recovery needs half of the old nodes | A cluster of three that has lost two could never be recovered, which is the case that the command exists for. |
@@ -87,16 +89,15 @@ That argument needs two details. The adopter counts itself only with its real di
 (`emptyNodeWithAKnownNameDoesNotCountItselfAsANewMemberOfAReplacedGroup`). And replies from before the adoption do not count, since a node that kept running
 may have collected them before the forced recovery (`nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).
 
-A replica asks for the nodes from its creation on, beside its recovery. The wait remains possible if every such poll is lost while each member in turn is wiped and recovers.
-`ForcedRecoveryTest.catalogServesOnceAllNodesRunAlthoughNoWipedMemberHasAdoptedFrozenNodes` shows it by stalling their control loops, and is an expected failure.
+A replica that asked for the nodes only beside its recovery could recover without them, so an empty node now [polls first](../bugs/catalog-waits-after-wiped-members.md). The wait remains possible with old copies.
 
-Three more fixes were considered once all nodes had to reply, and none was built:
+Three fixes were considered once all nodes had to reply:
 
 | Option | Verdict |
 |---|---|
 | Accept replies from all nodes in gossip, also the removed ones | Unsafe if the survivor's name was given to an empty node at another address, and never reached in a cluster that has retired a node. |
 | Nodes that are not members freeze nodes for the catalog too | Unsafe: one that kept running on the replaced side freezes them after that side's removals. |
-| Create a wiped replica only after a poll | Safe, but delays each recovery by a call, and does not cover old copies, which recover before the control plane starts. |
+| **Create a wiped replica only after a poll** | Chosen. It is safe, but delays each recovery by a call, and does not cover old copies, which recover before the control plane starts. |
 
 ## Cost
 

@@ -76,7 +76,9 @@ public final class ClusterController implements ControlPlane {
                 identity.replacementTimeout());
         this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());
         this.manager = new GossipManager(
-                settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane, this::onChangeCollected));
+                settings,
+                new ManagerEnvironment(),
+                new ReplicaAdapter(dataPlane, this::onChangeCollected, this::scheduleReplicaStart));
         this.context = new ControlContext(identity, manager, scheduler, rpc);
         this.processBounder = new ProcessBounder(context);
         GroupStarter starter = new GroupStarter(context, dataPlane);
@@ -167,6 +169,10 @@ public final class ClusterController implements ControlPlane {
     @Override
     public SortedMap<String, String> chooseWitnesses() {
         return WitnessSelector.chooseWitnesses(manager, context.identity().name());
+    }
+
+    private void scheduleReplicaStart(GroupDescriptor group, Runnable start) {
+        suspensions.scheduleReplicaStart(group, start);
     }
 
     private void reconcileCatalogSoon() {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,12 +28,20 @@ final class ReplicaAdapter implements ReplicaController {
 
     private final DataPlane dataPlane;
     private final Consumer<ReplicaChange> changeListener;
+    private final BiConsumer<GroupDescriptor, Runnable> startScheduler;
     private final Set<Long> undecodableGroupIds = new HashSet<>();
 
-    /** {@code changeListener} gets each change that the manager collects. */
-    ReplicaAdapter(DataPlane dataPlane, Consumer<ReplicaChange> changeListener) {
+    /**
+     * @param changeListener gets each change that the manager collects
+     * @param startScheduler runs the start of a replica now or later, or drops it
+     */
+    ReplicaAdapter(
+            DataPlane dataPlane,
+            Consumer<ReplicaChange> changeListener,
+            BiConsumer<GroupDescriptor, Runnable> startScheduler) {
         this.changeListener = changeListener;
         this.dataPlane = dataPlane;
+        this.startScheduler = startScheduler;
     }
 
     static LocalReplica toLocalReplica(HostedReplica replica) {
@@ -72,8 +81,11 @@ final class ReplicaAdapter implements ReplicaController {
             return;
         }
         switch (mode) {
-            case RECOVERY -> dataPlane.startRecoveringReplica(descriptor.groupId(), configuration);
-            case RECONFIGURATION -> dataPlane.startLearner(descriptor.groupId(), configuration);
+            case RECOVERY ->
+                startScheduler.accept(
+                        descriptor, () -> dataPlane.startRecoveringReplica(descriptor.groupId(), configuration));
+            case RECONFIGURATION ->
+                startScheduler.accept(descriptor, () -> dataPlane.startLearner(descriptor.groupId(), configuration));
             case STARTUP ->
                 throw new IllegalArgumentException("mode=STARTUP for groupId=" + descriptor.groupId()
                         + " needs a creation request, not a descriptor");

@@ -23,7 +23,7 @@ class ReplicaAdapterTest {
                     calls.add(method.getName() + " " + arguments[0]);
                     return null;
                 });
-        ReplicaAdapter adapter = new ReplicaAdapter(dataPlane, _ -> {});
+        ReplicaAdapter adapter = new ReplicaAdapter(dataPlane, _ -> {}, (_, start) -> start.run());
         ByteString laterFormat = GroupConfiguration.newBuilder()
                 .setFormatVersion(Formats.VERSION + 1)
                 .build()

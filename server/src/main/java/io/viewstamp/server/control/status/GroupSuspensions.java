@@ -62,6 +62,9 @@ public final class GroupSuspensions {
     private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
     // The nodes with a call in progress, or with one that has just ended.
     private final Set<String> polledNodes = new HashSet<>();
+    /** The groups whose first local replica waits for a poll. */
+    private final Set<Long> startingGroupIds = new HashSet<>();
+
     private long pollCount;
     private boolean polling;
     private long overdueNanos;
@@ -138,6 +141,47 @@ public final class GroupSuspensions {
             }
             return;
         }
+        addUnconfirmedGroup(groupId);
+    }
+
+    /**
+     * Runs {@code start}, for a first replica of the catalog only once a majority of the members has answered a poll. That
+     * replica thus has their confirmation or frozen nodes before it has their state, after which they may lose their disks.
+     * The catalog confirms any other group. The caller repeats a start that has no effect.
+     */
+    public void scheduleReplicaStart(GroupDescriptor group, Runnable start) {
+        long groupId = group.groupId();
+        if (!ControlPlane.isCatalogGroup(groupId) || hasLocalReplica(groupId)) {
+            start.run();
+            return;
+        }
+        if (!startingGroupIds.add(groupId)) {
+            return;
+        }
+        List<String> members = new ArrayList<>(group.members());
+        members.retainAll(context.getReachableNodeNames());
+        long pollNumber = ++pollCount;
+        context.scheduler()
+                .consume(
+                        GossipExchange.pullState(context, members, createPoll(List.of(groupId))),
+                        survey -> {
+                            startingGroupIds.remove(groupId);
+                            if (2 * survey.getReplies().size() > group.members().size()
+                                    && !hasLocalReplica(groupId)
+                                    && group.equals(context.directory().findDescriptor(groupId))) {
+                                addUnconfirmedGroup(groupId);
+                                members.forEach(node -> applyReply(survey, node, pollNumber));
+                                start.run();
+                            }
+                        },
+                        _ -> startingGroupIds.remove(groupId));
+    }
+
+    private boolean hasLocalReplica(long groupId) {
+        return localGroupIds.contains(groupId) || retiredGroupIds.contains(groupId);
+    }
+
+    private void addUnconfirmedGroup(long groupId) {
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         if ((group != null && group.deleted()) || !localGroupIds.add(groupId)) {
             return;
@@ -227,31 +271,37 @@ public final class GroupSuspensions {
         polledNodes.add(node);
         long pollNumber = ++pollCount;
         List<Long> groupIds = sampleUnconfirmedGroups();
-        Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
-        groupIds.stream().filter(groupId -> !quorums.hasFrozenNodes(groupId)).forEach(request::addUnfrozenGroupIds);
         context.scheduler()
                 .consume(
-                        GossipExchange.pullState(context, List.of(node), request),
+                        GossipExchange.pullState(context, List.of(node), createPoll(groupIds)),
                         survey -> {
                             context.scheduler()
                                     .schedule(
                                             computeRepeatDelayMillis(
                                                     context.getNodeNames().size(), groupIds.size()),
                                             () -> polledNodes.remove(node));
-                            SurveyReply reply = survey.getReplies().get(node);
-                            if (reply != null) {
-                                quorums.addReply(node, reply.getDiskId(), pollNumber);
-                                confirmGroups(survey.getConfirmedGroupIds(node));
-                                for (FrozenNodes frozen : reply.getFrozenNodesList()) {
-                                    quorums.adoptFrozenNodes(
-                                            selectUnconfirmedGroups(frozen.getGroupIdsList()),
-                                            frozen.getNodesList(),
-                                            pollNumber);
-                                }
-                                confirmGroups(quorums.listGroupsWithQuorum());
-                            }
+                            applyReply(survey, node, pollNumber);
                         },
                         _ -> polledNodes.remove(node));
+    }
+
+    private Survey.Builder createPoll(List<Long> groupIds) {
+        Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
+        groupIds.stream().filter(groupId -> !quorums.hasFrozenNodes(groupId)).forEach(request::addUnfrozenGroupIds);
+        return request;
+    }
+
+    private void applyReply(ClusterStatusQuery survey, String node, long pollNumber) {
+        SurveyReply reply = survey.getReplies().get(node);
+        if (reply != null) {
+            quorums.addReply(node, reply.getDiskId(), pollNumber);
+            confirmGroups(survey.getConfirmedGroupIds(node));
+            for (FrozenNodes frozen : reply.getFrozenNodesList()) {
+                quorums.adoptFrozenNodes(
+                        selectUnconfirmedGroups(frozen.getGroupIdsList()), frozen.getNodesList(), pollNumber);
+            }
+            confirmGroups(quorums.listGroupsWithQuorum());
+        }
     }
 
     /**
@@ -291,7 +341,7 @@ public final class GroupSuspensions {
     private void updateSuspension(long groupId) {
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         GroupDescriptor current = group == null ? null : context.directory().findDescriptor(group.namespace());
-        boolean isLocal = localGroupIds.contains(groupId) || retiredGroupIds.contains(groupId);
+        boolean isLocal = hasLocalReplica(groupId);
         String reason = null;
         if (unconfirmedGroupIds.contains(groupId)) {
             reason = "node " + context.identity().name()

@@ -201,16 +201,23 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("The catalog waits for confirm-restart if no wiped member has adopted the frozen nodes")
     void catalogServesOnceAllNodesRunAlthoughNoWipedMemberHasAdoptedFrozenNodes() {
-        ScriptedCluster cluster = wipeCatalogMembersWithStalledControlLoops();
+        ScriptedCluster cluster = loseCatalogStatesWithStalledControlLoops(false);
+
+        cluster.waitUntilHealthy("default");
+    }
+
+    @Test
+    @ExpectedFailure("A stored replica that has lost its state recovers before its control loop has polled a member")
+    void catalogServesOnceAllNodesRunAlthoughNoRolledBackMemberHasAdoptedFrozenNodes() {
+        ScriptedCluster cluster = loseCatalogStatesWithStalledControlLoops(true);
 
         cluster.waitUntilHealthy("default");
     }
 
     @Test
     void confirmationEndsTheWaitOfACatalogWithoutFrozenNodes() {
-        ScriptedCluster cluster = wipeCatalogMembersWithStalledControlLoops();
+        ScriptedCluster cluster = loseCatalogStatesWithStalledControlLoops(true);
 
         cluster.run("n1", Requests.confirmRestart());
 
@@ -243,19 +250,35 @@ class ForcedRecoveryTest {
                 .isNotIn(0L, groupId);
     }
 
-    /** Each wiped member recovers on its replica loop, while its stalled control loop sends no poll. */
-    private static ScriptedCluster wipeCatalogMembersWithStalledControlLoops() {
+    /**
+     * Each member loses its state, and recovers on its replica loop while its stalled control loop sends no poll.
+     *
+     * @param usesOldCopies two members restart from old copies of their disks, instead of empty ones
+     */
+    private static ScriptedCluster loseCatalogStatesWithStalledControlLoops(boolean usesOldCopies) {
         ScriptedCluster cluster = startWithReplacedNodes(6);
         List<String> members = List.of("n1", "n2", "n3");
+        List<SimulatedDisk.Backup> copies = members.stream()
+                .map(node -> cluster.getNode(node).disk.createBackup())
+                .toList();
         members.forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(10_000);
-        for (String wipedNode : List.of("n1", "n2")) {
-            cluster.replicaListener = (node, groupId) -> {
-                if (node.equals(wipedNode) && ControlPlane.isCatalogGroup(groupId)) {
-                    cluster.getNode(node).stallControlLoop(60_000);
-                }
-            };
-            cluster.getNode(wipedNode).restartEmpty();
+        for (String faultyNode : List.of("n1", "n2")) {
+            ScriptedNode member = cluster.getNode(faultyNode);
+            if (usesOldCopies) {
+                member.runAtNextOpening(() -> member.stallControlLoop(60_000));
+                // Without a reboot, the watermark proves that the copy is old.
+                member.kill();
+                member.disk.restoreBackup(copies.get(members.indexOf(faultyNode)));
+                member.start();
+            } else {
+                cluster.replicaListener = (node, groupId) -> {
+                    if (node.equals(faultyNode) && ControlPlane.isCatalogGroup(groupId)) {
+                        member.stallControlLoop(60_000);
+                    }
+                };
+                member.restartEmpty();
+            }
             cluster.runForMillis(10_000);
         }
         cluster.replicaListener = (_, _) -> {};

@@ -85,6 +85,16 @@ class ReplacedMajorityTest {
         assertRefusal(MEMBERS);
     }
 
+    /** The majority receives the same messages as in {@link #replacedMajorityOfAllNodesRefusesClientsAfterARestartBehindAPartition}. */
+    @Test
+    @ExpectedFailure(
+            "A restarted majority cannot tell a dead node from one that has run a forced recovery behind a partition")
+    void majorityServesWithoutAnOperatorAfterARestartWithoutTheThirdNode() {
+        startMajorityWithoutThirdNode();
+
+        assertService();
+    }
+
     @Test
     void majorityServesOnceTheAbsentNodeReturns() {
         restartWithoutThirdNode();
@@ -215,11 +225,15 @@ class ReplacedMajorityTest {
         cluster.runForMillis(15_000);
     }
 
-    private void restartWithoutThirdNode() {
+    private void startMajorityWithoutThirdNode() {
         startCluster(3);
         MEMBERS.forEach(node -> cluster.getNode(node).kill());
         startBehindPartition(MAJORITY);
         cluster.partition();
+    }
+
+    private void restartWithoutThirdNode() {
+        startMajorityWithoutThirdNode();
         assertRefusal(MAJORITY);
         assertThat(cluster.getStatus("n1", "default").getRemedy()).isEqualTo("viewstamp confirm-restart");
     }

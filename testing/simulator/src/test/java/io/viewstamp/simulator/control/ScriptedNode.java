@@ -53,6 +53,7 @@ public final class ScriptedNode {
     private int overloadedCount;
     private int largestCommandBytes;
     private int startCount;
+    private Runnable nextOpeningAction = () -> {};
     private boolean isSleepVerified = true;
     private long groupTickCount;
     private boolean checkpointDamaged;
@@ -84,6 +85,13 @@ public final class ScriptedNode {
             @Override
             public boolean shouldVerifySleepingGroups() {
                 return verifiesSleep && isSleepVerified;
+            }
+
+            @Override
+            public void onOpened() {
+                Runnable action = nextOpeningAction;
+                nextOpeningAction = () -> {};
+                action.run();
             }
 
             @Override
@@ -269,6 +277,11 @@ public final class ScriptedNode {
 
     public NodeBudget getBudget() {
         return budget;
+    }
+
+    /** Runs {@code action} when the node next starts to accept connections, just after the start of its control plane. */
+    void runAtNextOpening(Runnable action) {
+        nextOpeningAction = action;
     }
 
     void stallControlLoop(long durationMillis) {
