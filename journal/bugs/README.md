@@ -273,6 +273,9 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Membership, placement and upgrades
 
+- [The catalog waited for `confirm-restart` although all nodes ran](catalog-waits-after-wiped-members.md)
+- [A view change did not skip a successor that had just stalled](failover-ignores-one-stall.md)
+- [A restored link got no probation](restored-link-has-no-probation.md)
 - [Packet loss changed views again and again](packet-loss-changes-views.md)
 - [A primary confirmed its shared reads with a sick backup](shared-reads-rely-on-sick-backup.md)
 - [A sick node became primary beside a sound one](sick-node-becomes-primary.md)
@@ -406,6 +409,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Scans of closed connections block every list](abandoned-scans.md)
 - [Writes are admitted regardless of the apply queue](apply-queue-is-unlimited.md)
 - [A backup that the quorum needed had no memory for a deletion](backup-without-room-for-deletion.md)
+- [A backup that was still loading lost its memory to another namespace](loading-backup-loses-its-room.md)
 - [A reopened node keeps some of its buffers charged](buffers-leak-on-reopening.md)
 - [A burst on a slow link cost a live client its leadership](burst-costs-leadership.md)
 - [Cached results exhaust the heap](cached-results-exhaust-heap.md)

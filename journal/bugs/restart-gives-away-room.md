@@ -16,4 +16,4 @@ The [limit of states](../decisions/load-limits.md) applies only at the end of a 
 
 **Cost.** On a node that is more than about a quarter full, large growth can wait for the loads after a restart.
 
-**Not covered.** A shard set can take more than three times its file. A loading backup does not delay a primary on another node, because every rolling restart would then delay writes.
+**Not covered** were shard sets, and primaries on other nodes. A [stored size](loading-backup-loses-its-room.md) has since replaced the estimate.

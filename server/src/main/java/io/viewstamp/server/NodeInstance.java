@@ -13,6 +13,7 @@ import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.budget.StateSizeRecord;
 import io.viewstamp.server.frontend.ClientConnection;
 import io.viewstamp.server.frontend.ClientDrain;
 import io.viewstamp.server.frontend.ClientRates;
@@ -188,6 +189,8 @@ public final class NodeInstance {
     public void start(Storage.Opened opened, Function<DataPlane, ControlPlane> controlPlaneFactory) {
         // Until the first measurement, every checkpoint and download would seem to fit.
         measureDisk();
+        StateSizeRecord stateSize = new StateSizeRecord(
+                context.ledger(), opened.nodeRecords(), (key, value) -> dataPlane.storeRecord(key, value, () -> {}));
         for (StoredGroup stored : opened.groups()) {
             ReplicaLoop owner = getOwner(stored.groupId());
             owner.getLoop().execute(() -> owner.restartGroup(stored));
@@ -197,7 +200,7 @@ public final class NodeInstance {
         transport
                 .getControlLoop()
                 .execute(() -> dataPlane.collectReports(replicas -> {
-                    updateLedger();
+                    updateLedger(stateSize);
                     if (replicas.stream().anyMatch(replica -> replica.report().stateLost())) {
                         supervisor.onStartedWithLostState();
                     }
@@ -249,10 +252,11 @@ public final class NodeInstance {
                 }));
     }
 
-    private void updateLedger() {
+    private void updateLedger(StateSizeRecord stateSize) {
         Loop loop = transport.getControlLoop();
         context.ledger().update(loop.getNanoTime());
-        loop.schedule(MemoryLedger.UPDATE_INTERVAL_NANOS, this::updateLedger);
+        stateSize.storeIfChanged();
+        loop.schedule(MemoryLedger.UPDATE_INTERVAL_NANOS, () -> updateLedger(stateSize));
     }
 
     /** Blocks, and schedules the next measurement. */

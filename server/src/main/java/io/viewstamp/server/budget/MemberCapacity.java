@@ -52,7 +52,7 @@ public final class MemberCapacity {
 
     /** Returns true if {@code bytes} are so small a part of the node's room that it need not be asked for them. */
     public synchronized boolean tryAllocateUnconfirmed(long bytes) {
-        boolean fits = unconfirmedBytes + bytes < getFreeBytes() / PRIMARY_NODE_COUNT;
+        boolean fits = !getReport().getIsRestarting() && unconfirmedBytes + bytes < getFreeBytes() / PRIMARY_NODE_COUNT;
         unconfirmedBytes += fits ? bytes : 0;
         return fits;
     }

@@ -88,11 +88,14 @@ public final class MemoryLedger {
     /** Of connections, queues and placements, at the last {@link #update}. */
     private ReplicaUsage otherUsage = ReplicaUsage.NONE;
 
-    /** The sum of {@link ReplicaAccount#restartBytes}. */
-    private long restartBytes;
+    /** The sum of the accounts' states. */
+    private long accountStateBytes;
 
-    /** What {@link #reserveStateAsPrimary} has granted since that sum was last 0. */
-    private long grantedDuringRestartBytes;
+    /** The accounts whose stored state is being loaded after a restart. */
+    private int restartingAccountCount;
+
+    /** What those states took in the previous run, and have been granted since. */
+    private long restartBytes;
 
     private long correctionBytes;
     private DiskSpace disk = DiskSpace.UNLIMITED;
@@ -136,9 +139,9 @@ public final class MemoryLedger {
     public synchronized void closeAccount(long groupId) {
         ReplicaAccount account = accounts.remove(groupId);
         if (account != null) {
+            setRestarting(account, false);
             setUsage(account, ReplicaUsage.NONE);
             setLacksDiskSpace(account, false);
-            setRestartBytes(account, 0);
             account.isClosed = true;
             placements.remove(groupId);
             addLoadingBytes(-account.reservedBytes);
@@ -151,6 +154,7 @@ public final class MemoryLedger {
             return;
         }
         replicaUsage = replicaUsage.add(usage.add(account.usage, -1), 1);
+        accountStateBytes += usage.stateBytes() - account.usage.stateBytes();
         historySizes.countHistory(account.usage.historyBytes(), -1);
         historySizes.countHistory(usage.historyBytes(), 1);
         diskReservations.addLogBytes(Math.max(0, usage.logBytes() - account.usage.logBytes()));
@@ -186,51 +190,40 @@ public final class MemoryLedger {
         updatePlan();
     }
 
-    /** Sets an upper estimate of the stored state that {@code account} is loading after a restart, or 0 at the end of that. */
-    public synchronized void setRestartBytes(ReplicaAccount account, long bytes) {
-        if (!account.isClosed) {
-            restartBytes += bytes - account.restartBytes;
-            account.restartBytes = bytes;
-            grantedDuringRestartBytes = restartBytes == 0 ? 0 : grantedDuringRestartBytes;
+    /** Sets the result of {@link #getExpectedStateBytes} in the previous run. */
+    synchronized void setRestartBytes(long bytes) {
+        restartBytes = bytes;
+    }
+
+    /** Tells whether {@code account} is loading its stored state after a restart. */
+    public synchronized void setRestarting(ReplicaAccount account, boolean isRestarting) {
+        if (!account.isClosed && account.isRestarting != isRestarting) {
+            account.isRestarting = isRestarting;
+            restartingAccountCount += isRestarting ? 1 : -1;
+            restartBytes -= isRestarting ? 0 : account.usage.stateBytes();
+            updatePlan();
         }
     }
 
+    /** Returns the heap that the states of all accounts take once the stored ones are loaded. */
+    synchronized long getExpectedStateBytes() {
+        return accountStateBytes
+                + (restartingAccountCount == 0 ? 0 : Math.max(0, restartBytes - replicaUsage.loadingBytes()));
+    }
+
+    long getHeapBytes() {
+        return budget.getLimits().heapBytes();
+    }
+
     private void updatePlan() {
-        ReplicaUsage usage = replicaUsage.add(otherUsage, 1).add(ReplicaUsage.ofState(correctionBytes), 1);
+        ReplicaUsage usage = replicaUsage
+                .add(otherUsage, 1)
+                .add(ReplicaUsage.ofState(correctionBytes), 1)
+                .add(ReplicaUsage.ofKeptState(getExpectedStateBytes() - accountStateBytes), 1);
         plan = new MemoryPlan(
                 budget.getLimits().heapBytes(), usage, disk.getLogLimitBytes(replicaUsage.getSnapshotBytes()));
         window = plan.getReceiveWindow()
                 .narrowTo(disk.getReceiveWindow(segmentBytes, diskReservations.getUnmeasuredBytes()));
-    }
-
-    /**
-     * As {@link #reserveState}, but adds nothing, without a refusal, if the stored states that the node is still loading may
-     * need the room. A backup must not do that, because its restart would delay the writes of groups that serve without it.
-     */
-    public synchronized Reservation reserveStateAsPrimary(ReplicaAccount account, Demand demand) {
-        if (restartBytes == 0) {
-            return reserveState(account, demand);
-        }
-        long freeBytes =
-                demand.mayUseReserve() ? plan.getFreeReserveBytes() : plan.getLimitBytes() - plan.getUsedBytes();
-        long maxBytes = demand.currentBytes()
-                + Math.max(
-                        0,
-                        Math.max(
-                                freeBytes - (restartBytes - replicaUsage.loadingBytes()),
-                                plan.getLoadingMarginBytes() - grantedDuringRestartBytes));
-        if (demand.minBytes() > maxBytes) {
-            return new Reservation(Math.max(1, demand.currentBytes()), "");
-        }
-        Reservation reservation = reserveState(
-                account,
-                new Demand(
-                        demand.currentBytes(),
-                        demand.minBytes(),
-                        Math.min(maxBytes, demand.preferredBytes()),
-                        demand.mayUseReserve()));
-        grantedDuringRestartBytes += Math.max(0, reservation.bytes() - demand.currentBytes());
-        return reservation;
     }
 
     /** Adds to the state of {@code account} as much of {@code demand} as the node has room for. */
@@ -251,7 +244,12 @@ public final class MemoryLedger {
                 demand.preferredBytes() - demand.currentBytes(),
                 minAddedBytes,
                 minAddedBytes + (freeBytes - minAddedBytes) / HEADROOM_DIVISOR);
-        setUsage(account, account.usage.add(ReplicaUsage.ofState(addedBytes), 1));
+        if (account.isRestarting) {
+            restartBytes += addedBytes;
+            updatePlan();
+        } else {
+            setUsage(account, account.usage.add(ReplicaUsage.ofState(addedBytes), 1));
+        }
         return new Reservation(demand.currentBytes() + addedBytes, shortage);
     }
 
@@ -453,6 +451,7 @@ public final class MemoryLedger {
     /** Called at {@link #UPDATE_INTERVAL_NANOS}. */
     public synchronized void update(long nowNanos) {
         placements.values().removeIf(placement -> nowNanos - placement.expiryNanos() >= 0);
+        restartBytes = restartingAccountCount == 0 ? 0 : restartBytes;
         correctionBytes = budget.updateCorrection(plan.usage().getTotalBytes() - correctionBytes, nowNanos);
         measureOtherUsage();
         if (window == ReceiveWindow.OPEN || windowOpenNanos == 0) {
@@ -545,7 +544,9 @@ public final class MemoryLedger {
     }
 
     private void publishReport() {
-        CapacityReport.Builder report = describeScarcestResource().setGroupHistoryBytes(historyLimits.pinnedBytes());
+        CapacityReport.Builder report = describeScarcestResource()
+                .setGroupHistoryBytes(historyLimits.pinnedBytes())
+                .setIsRestarting(restartingAccountCount > 0);
         report.getPressureBuilder()
                 .setCannotFreeLog(cannotFreeLog())
                 .setLacksDiskSpace(

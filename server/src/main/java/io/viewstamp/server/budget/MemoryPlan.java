@@ -87,11 +87,6 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         return getFreeReserveBytes() + (isResumed ? getPercent(MARGIN_PERCENT) / 2 : -getPercent(MARGIN_PERCENT));
     }
 
-    /** Returns by how much the states may grow while the size of a stored one is unknown, even if the node is full. */
-    long getLoadingMarginBytes() {
-        return getPercent(MARGIN_PERCENT) / 2;
-    }
-
     /**
      * Returns the total beyond which a load is abandoned. The receive window closes before it, and a running node counts
      * all that its restart needs, so a node can load what it has admitted.

@@ -8,8 +8,8 @@ public final class ReplicaAccount {
     /** The sum of the open {@link HeapReservation}s. */
     long reservedBytes;
 
-    /** An upper estimate of the stored state that a restart is loading, or 0. */
-    long restartBytes;
+    /** The replica is loading its stored state after a restart. */
+    boolean isRestarting;
 
     boolean lacksDiskSpace;
     boolean isClosed;

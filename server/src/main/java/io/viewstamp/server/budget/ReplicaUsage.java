@@ -9,7 +9,7 @@ package io.viewstamp.server.budget;
  * @param logBytes freed by a checkpoint
  * @param transientBytes freed by work in progress: queued entries, and what only an open snapshot retains
  * @param loadingBytes the part of {@code stateBytes} whose load has not ended, and that the rest of its log may free
- * @param keptBytes the part of {@code stateBytes} that is only reserved, for a state that is unloaded
+ * @param keptBytes the part of {@code stateBytes} that is only reserved, for a state that is unloaded or not loaded yet
  */
 public record ReplicaUsage(
         long stateBytes,
@@ -27,6 +27,10 @@ public record ReplicaUsage(
 
     static ReplicaUsage ofLoadingState(long stateBytes) {
         return new ReplicaUsage(stateBytes, 0, 0, 0, 0, stateBytes, 0);
+    }
+
+    static ReplicaUsage ofKeptState(long stateBytes) {
+        return new ReplicaUsage(stateBytes, 0, 0, 0, 0, 0, stateBytes);
     }
 
     public static ReplicaUsage ofState(long stateBytes) {

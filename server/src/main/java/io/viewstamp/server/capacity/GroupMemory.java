@@ -127,17 +127,17 @@ public final class GroupMemory {
         }
     }
 
-    /** The replica loads its stored state, which takes at most about {@code maxBytes}. */
-    public void onRestarted(long maxBytes) {
+    /** The replica loads its stored state. */
+    public void onRestarted() {
         isRestarting = true;
-        ledger.setRestartBytes(account, maxBytes);
+        ledger.setRestarting(account, true);
     }
 
     /** The load of the stored state has ended, with any result. */
     public void endRestart() {
         if (isRestarting) {
             isRestarting = false;
-            ledger.setRestartBytes(account, 0);
+            ledger.setRestarting(account, false);
         }
     }
 
@@ -188,14 +188,22 @@ public final class GroupMemory {
         return service == null ? 0 : service.getStateBytes() + service.getHistoryBytes() + service.getAllocatedBytes();
     }
 
-    /** Answers the demand of a primary, which is this replica for {@code isOwnDemand}. */
-    Reservation reserveState(Demand demand, boolean isOwnDemand) {
+    /**
+     * Answers the demand of a primary for a state that is not loaded. The growth of a stored state counts at once. Any other
+     * does not limit its group, and is loaded only if it fits.
+     */
+    Reservation reserveAbsentState(Demand demand) {
+        return isRestarting && demand.currentBytes() > 0
+                ? ledger.reserveState(account, demand)
+                : new Reservation(demand.preferredBytes(), "");
+    }
+
+    /** Answers the demand of a primary, which may be this replica. */
+    Reservation reserveState(Demand demand) {
         updateAccount();
         long heldBytes = getHeldStateBytes();
         Demand localDemand = new Demand(heldBytes, demand.minBytes(), demand.preferredBytes(), demand.mayUseReserve());
-        Reservation reservation = isOwnDemand
-                ? ledger.reserveStateAsPrimary(account, localDemand)
-                : ledger.reserveState(account, localDemand);
+        Reservation reservation = ledger.reserveState(account, localDemand);
         if (reservation.bytes() > 0) {
             reservedBytes = reservation.bytes();
             reservationNanos = host.getNanoTime();

@@ -55,7 +55,7 @@ public final class GroupReservations implements MemoryReserver {
         requestId++;
         requestNanos = host.getNanoTime();
         awaitedMembers.clear();
-        answer = memory.reserveState(demand, true);
+        answer = memory.reserveState(demand);
         answer = new Reservation(Math.min(answer.bytes(), demand.preferredBytes()), answer.shortage());
         for (String member : host.getMembers()) {
             if (answer.bytes() >= demand.minBytes() && !member.equals(host.getNodeName()) && host.isReachable(member)) {
@@ -81,6 +81,7 @@ public final class GroupReservations implements MemoryReserver {
                 ServingMessage.newBuilder()
                         .setReservationRequest(ReservationRequest.newBuilder()
                                 .setId(requestId)
+                                .setCurrentBytes(demand.currentBytes())
                                 .setMinBytes(demand.minBytes())
                                 .setPreferredBytes(answer.bytes())
                                 .setMayUseReserve(demand.mayUseReserve())));
@@ -117,13 +118,14 @@ public final class GroupReservations implements MemoryReserver {
         return answer;
     }
 
-    /** A member without its state does not limit the group. It loads the state only if that fits. */
     public void onRequest(String primary, ReservationRequest request) {
-        Reservation reservation = !host.hasLoadedState()
-                ? new Reservation(request.getPreferredBytes(), "")
-                : memory.reserveState(
-                        new Demand(0, request.getMinBytes(), request.getPreferredBytes(), request.getMayUseReserve()),
-                        false);
+        Demand demand = new Demand(
+                request.getCurrentBytes(),
+                request.getMinBytes(),
+                request.getPreferredBytes(),
+                request.getMayUseReserve());
+        Reservation reservation =
+                host.hasLoadedState() ? memory.reserveState(demand) : memory.reserveAbsentState(demand);
         host.sendServingMessage(
                 primary,
                 ServingMessage.newBuilder()

@@ -201,7 +201,7 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
         SnapshotSize minSize = new SnapshotSize(0, checkpoints.getCheckpointBytes());
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
         if (state.isLoading()) {
-            memory.onRestarted(estimateMaxStoredBytes());
+            memory.onRestarted();
             // The account includes the stored log only from here on.
             state.reserveHeap(minSize);
         }

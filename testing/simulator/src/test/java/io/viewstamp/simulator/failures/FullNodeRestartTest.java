@@ -198,6 +198,37 @@ class FullNodeRestartTest extends ScriptedMemoryTest {
         assertThat(getUsedBytes(primary, "memory_bytes")).isLessThan(HEAP_BYTES * 62 / 100);
     }
 
+    /** The other members have large heaps, so only the restarted backup can refuse the growth of the other namespace. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupThatIsLoadingKeepsItsRoomFromPrimariesOnOtherNodes(boolean isOtherLoading) {
+        startCluster();
+        String backup = backups.getFirst();
+        cluster.restartWithLimits(LIMITS, List.of(backup));
+        Namespace other = createOtherNamespace();
+        putSmallKeys(40_000);
+        IntStream.range(0, 200).forEach(_ -> client.put("large", VALUE));
+        if (isOtherLoading) {
+            IntStream.range(0, 200).forEach(_ -> client.await(other.putAsync("large", VALUE)));
+        }
+        cluster.runForMillis(10_000);
+
+        cluster.restartWithLimits(LIMITS, List.of(backup));
+        stallDecodingAfterStart(backup, 20_000);
+        cluster.runForMillis(2000);
+        writeUntilFailure(index -> index < 250
+                ? other.putAsync("key" + index, VALUE)
+                : CompletableFuture.failedFuture(new IllegalStateException("250 puts have succeeded")));
+        client.put("large", VALUE.substring(10_000));
+        cluster.runForMillis(30_000);
+
+        for (String namespace : List.of(ScriptedClient.NAMESPACE, OTHER_NAMESPACE)) {
+            assertThat(cluster.getStatus(backup, namespace).getMembersList())
+                    .allMatch(member -> member.getStatus().equals("normal"));
+        }
+        assertThat(getUsedBytes(backup, "memory_bytes")).isLessThan(HEAP_BYTES * 62 / 100);
+    }
+
     /** The stall puts the only loaded member on probation, so that all three nodes count as impaired. */
     @Test
     void unloadedMembersTransferThePrimaryRoleToTheOneWithTheState() {
