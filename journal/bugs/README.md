@@ -291,6 +291,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [A directory that was replaced under 0.3.0 took its name back](directory-replaced-before-disk-ids.md)
 - [The feature level rose while the last old node was paused](feature-level-rises-early.md)
 - [An interrupted `namespace move` drops the chosen nodes](interrupted-move-drops-chosen-nodes.md)
+- [`namespace move` exited with 3, and its move completed](move-exits-with-3-and-applies.md)
+- [A superseded `namespace move` undid the later one](superseded-move-undoes-later-move.md)
 - [Recurring pauses of a node hid the failure of a peer](own-pauses-hide-a-failure.md)
 - [The balancer returned primaries to a node with a stalled checkpoint](primaries-return-to-stalled-node.md)
 - [`rebalance` failed 7,560 operations](rebalance-fails-operations.md)

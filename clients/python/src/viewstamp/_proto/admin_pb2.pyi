@@ -86,7 +86,7 @@ class PrimaryState(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., view: _Optional[int] = ..., settings_version: _Optional[int] = ...) -> None: ...
 
 class AdminResponse(_message.Message):
-    __slots__ = ("done", "status", "namespaces", "route", "binding", "process_number", "recovery_preview", "exported_page", "lock_wait")
+    __slots__ = ("done", "status", "namespaces", "route", "binding", "process_number", "recovery_preview", "exported_page", "lock_wait", "has_chosen_nodes")
     DONE_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     NAMESPACES_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +96,7 @@ class AdminResponse(_message.Message):
     RECOVERY_PREVIEW_FIELD_NUMBER: _ClassVar[int]
     EXPORTED_PAGE_FIELD_NUMBER: _ClassVar[int]
     LOCK_WAIT_FIELD_NUMBER: _ClassVar[int]
+    HAS_CHOSEN_NODES_FIELD_NUMBER: _ClassVar[int]
     done: _failure_pb2.Empty
     status: ClusterStatus
     namespaces: NamespaceList
@@ -105,7 +106,8 @@ class AdminResponse(_message.Message):
     recovery_preview: RecoveryPreview
     exported_page: ExportedPage
     lock_wait: _lifecycle_pb2.LockWaitInfo
-    def __init__(self, done: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., status: _Optional[_Union[ClusterStatus, _Mapping]] = ..., namespaces: _Optional[_Union[NamespaceList, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., process_number: _Optional[int] = ..., recovery_preview: _Optional[_Union[RecoveryPreview, _Mapping]] = ..., exported_page: _Optional[_Union[ExportedPage, _Mapping]] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitInfo, _Mapping]] = ...) -> None: ...
+    has_chosen_nodes: bool
+    def __init__(self, done: _Optional[_Union[_failure_pb2.Empty, _Mapping]] = ..., status: _Optional[_Union[ClusterStatus, _Mapping]] = ..., namespaces: _Optional[_Union[NamespaceList, _Mapping]] = ..., route: _Optional[_Union[_failure_pb2.Route, _Mapping]] = ..., binding: _Optional[_Union[RequestBinding, _Mapping]] = ..., process_number: _Optional[int] = ..., recovery_preview: _Optional[_Union[RecoveryPreview, _Mapping]] = ..., exported_page: _Optional[_Union[ExportedPage, _Mapping]] = ..., lock_wait: _Optional[_Union[_lifecycle_pb2.LockWaitInfo, _Mapping]] = ..., has_chosen_nodes: bool = ...) -> None: ...
 
 class SurvivingLog(_message.Message):
     __slots__ = ("group_id", "node", "commit_number", "op_number")
@@ -293,12 +295,14 @@ class ResizeNamespaceRequest(_message.Message):
     def __init__(self, namespace: _Optional[str] = ..., replica_count: _Optional[int] = ...) -> None: ...
 
 class MoveNamespaceRequest(_message.Message):
-    __slots__ = ("namespace", "nodes")
+    __slots__ = ("namespace", "nodes", "sets_chosen_nodes")
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
+    SETS_CHOSEN_NODES_FIELD_NUMBER: _ClassVar[int]
     namespace: str
     nodes: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, namespace: _Optional[str] = ..., nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+    sets_chosen_nodes: bool
+    def __init__(self, namespace: _Optional[str] = ..., nodes: _Optional[_Iterable[str]] = ..., sets_chosen_nodes: bool = ...) -> None: ...
 
 class TransferPrimaryRequest(_message.Message):
     __slots__ = ("namespace", "node")

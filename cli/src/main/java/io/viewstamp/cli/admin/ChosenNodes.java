@@ -1,10 +1,10 @@
 package io.viewstamp.cli.admin;
 
 import io.viewstamp.client.Admin;
-import io.viewstamp.client.OutcomeUnknownException;
-import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Configurations;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.MoveNamespaceRequest;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import java.util.List;
 
@@ -24,23 +24,13 @@ final class ChosenNodes {
                 .build();
     }
 
-    /** Records {@code nodes} only once the cluster has accepted the move, so that a refused one changes nothing. */
-    static void moveNamespace(Admin admin, String name, List<String> nodes) {
-        List<String> previousNodes =
-                admin.getSettings(name).getConfiguration().getChosenNodes().getNamesList();
-        if (!previousNodes.isEmpty()) {
-            admin.configureNamespace(name, toChange(List.of()));
-        }
-        try {
-            admin.moveNamespace(name, nodes);
-        } catch (ViewstampException e) {
-            // After an unknown outcome, the move continues in the background.
-            List<String> keptNodes = e instanceof OutcomeUnknownException ? nodes : previousNodes;
-            if (!keptNodes.isEmpty()) {
-                admin.configureNamespace(name, toChange(keptNodes));
-            }
-            throw e;
-        }
-        admin.configureNamespace(name, toChange(nodes));
+    /** Returns false if the namespace has moved, but cannot store chosen nodes yet. Empty {@code nodes} only clear them. */
+    static boolean moveNamespace(Admin admin, String name, List<String> nodes) {
+        return admin.call(AdminRequest.newBuilder()
+                        .setMoveNamespace(MoveNamespaceRequest.newBuilder()
+                                .setNamespace(name)
+                                .addAllNodes(nodes)
+                                .setSetsChosenNodes(true)))
+                .getHasChosenNodes();
     }
 }

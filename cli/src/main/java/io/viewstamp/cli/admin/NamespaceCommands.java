@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "namespace",
         header = "Create, list, move and delete namespaces.",
-        description = "resize, move, transfer-primary and force-recover address the catalog as \"_catalog\".",
+        description =
+                "resize, move, configure --any-nodes, transfer-primary and force-recover address the catalog as \"_catalog\".",
         subcommands = {
             NamespaceCommands.Create.class,
             NamespaceCommands.ListAll.class,
@@ -49,6 +50,8 @@ import picocli.CommandLine.Parameters;
             NamespaceCommands.ForceRecover.class
         })
 public final class NamespaceCommands {
+    private static final String CATALOG_NAME = "_catalog";
+
     abstract static class NamedCommand extends AdminCommand {
         @Parameters(paramLabel = "NAME", description = "The namespace.")
         String name = "";
@@ -177,13 +180,10 @@ public final class NamespaceCommands {
 
         @Override
         protected int run(ViewstampClient client) {
-            Admin admin = getLongTimeoutAdmin(client);
-            if (!NamespaceNames.isValid(name)) {
-                admin.moveNamespace(name, nodes);
-            } else if (ChosenNodes.isSupported(admin)) {
-                ChosenNodes.moveNamespace(admin, name, nodes);
-            } else {
-                admin.moveNamespace(name, nodes);
+            if (nodes.isEmpty()) {
+                throw CommandException.ofUsage("--to needs 3 or 5 nodes");
+            }
+            if (!ChosenNodes.moveNamespace(getLongTimeoutAdmin(client), name, nodes)) {
                 getTerminal().printDiagnostic(ChosenNodes.UNSUPPORTED_NOTE);
             }
             return reportDone("namespace " + name + " is on " + String.join(",", nodes));
@@ -206,6 +206,11 @@ public final class NamespaceCommands {
         @Override
         protected int run(ViewstampClient client) {
             NamespaceConfiguration change = settings.toChange();
+            if (allowsAnyNodes && name.equals(CATALOG_NAME) && Configurations.isEmpty(change)) {
+                // Only nodes can write to the catalog.
+                ChosenNodes.moveNamespace(client.getAdmin(), name, List.of());
+                return reportDone("namespace " + name + " has no chosen nodes");
+            }
             if (allowsAnyNodes) {
                 change = Configurations.applyChange(change, ChosenNodes.toChange(List.of()));
             }

@@ -1,15 +1,20 @@
 package io.viewstamp.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewstamp.cli.command.Parsers;
 import io.viewstamp.cli.command.RootCommand;
 import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;
-import io.viewstamp.protocol.NamespaceConfiguration;
-import io.viewstamp.protocol.NamespaceSettings;
-import io.viewstamp.testsupport.ExpectedFailure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.MoveNamespaceRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -18,69 +23,91 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
-/** Runs {@code namespace move} against a fake cluster that records the chosen nodes, which the balancer respects. */
+/** Runs the commands that change chosen nodes against a fake client. NamespaceMoveTest covers the nodes' side. */
 class MoveCommandTest {
-    private static final List<String> TARGET_NODES = List.of("n1", "n4", "n5");
+    private final List<MoveNamespaceRequest> requests = new ArrayList<>();
+    private final ByteArrayOutputStream errorOutput = new ByteArrayOutputStream();
+    private Supplier<AdminResponse> responseSupplier =
+            () -> AdminResponse.newBuilder().setHasChosenNodes(true).build();
 
-    private NamespaceConfiguration configuration = ChosenNodes.toChange(List.of());
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "_catalog"})
+    void moveIsOneRequestThatSetsTheChosenNodes(String name) {
+        runMove(name);
 
-    /** What a command leaves that is terminated after one of its calls. */
-    private final List<List<String>> chosenNodesAfterEachCall = new ArrayList<>();
+        assertThat(requests).containsExactly(createRequest(name, "n1", "n4", "n5"));
+        assertThat(errorOutput.size()).isZero();
+    }
 
-    @Test
-    @ExpectedFailure("The command records no chosen nodes for the catalog")
-    void moveOfTheCatalogRecordsItsNodes() {
-        runMove("_catalog");
+    @ParameterizedTest
+    @EnumSource(names = {"OUTCOME_UNKNOWN", "FAILED_PRECONDITION"})
+    void failedMoveSendsNoFurtherRequest(FailureCode code) {
+        ViewstampException failure = ViewstampException.of(code, "the move has not finished");
+        responseSupplier = () -> {
+            throw failure;
+        };
 
-        assertThat(chosenNodesAfterEachCall.getLast()).isEqualTo(TARGET_NODES);
+        assertThatThrownBy(() -> runMove("orders")).isSameAs(failure);
+        assertThat(requests).hasSize(1);
     }
 
     @Test
-    @ExpectedFailure("The command clears the chosen nodes, moves the namespace and sets them in three calls")
-    void terminatedMoveLeavesTheOldOrTheNewChosenNodes() {
-        List<String> initialNodes = List.of("n1", "n2", "n3");
-        configuration = ChosenNodes.toChange(initialNodes);
+    void moveWithoutChosenNodesPrintsANote() {
+        responseSupplier = AdminResponse::getDefaultInstance;
 
         runMove("orders");
 
-        assertThat(chosenNodesAfterEachCall).isNotEmpty().isSubsetOf(List.of(initialNodes, TARGET_NODES));
+        assertThat(errorOutput.toString(StandardCharsets.UTF_8)).contains(ChosenNodes.UNSUPPORTED_NOTE);
     }
 
-    private void runMove(String namespace) {
+    @Test
+    void anyNodesClearsTheChosenNodesOfTheCatalog() {
+        parseArguments(new NamespaceCommands.Configure(), "configure", "_catalog", "--any-nodes")
+                .run(createFake(ViewstampClient.class));
+
+        assertThat(requests).containsExactly(createRequest("_catalog"));
+    }
+
+    private static MoveNamespaceRequest createRequest(String name, String... nodes) {
+        return MoveNamespaceRequest.newBuilder()
+                .setNamespace(name)
+                .addAllNodes(List.of(nodes))
+                .setSetsChosenNodes(true)
+                .build();
+    }
+
+    private void runMove(String name) {
+        parseArguments(new NamespaceCommands.Move(), "move", name, "--to", "n1,n4,n5")
+                .run(createFake(ViewstampClient.class));
+    }
+
+    private <T> T parseArguments(T command, String... arguments) {
         PrintStream output = new PrintStream(OutputStream.nullOutputStream(), true, StandardCharsets.UTF_8);
-        NamespaceCommands.Move command = new NamespaceCommands.Move();
-        new CommandLine(new RootCommand(new Terminal(InputStream.nullInputStream(), output, output, Map.of())))
-                .addSubcommand(command)
-                .parseArgs("move", namespace, "--to", String.join(",", TARGET_NODES));
-        command.run(createFake(ViewstampClient.class));
+        PrintStream errors = new PrintStream(errorOutput, true, StandardCharsets.UTF_8);
+        Parsers.configure(new CommandLine(
+                                new RootCommand(new Terminal(InputStream.nullInputStream(), output, errors, Map.of())))
+                        .addSubcommand(command))
+                .parseArgs(arguments);
+        return command;
     }
 
     private <T> T createFake(Class<T> type) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    Object answer = answerCall(method.getName(), arguments);
-                    chosenNodesAfterEachCall.add(
-                            List.copyOf(configuration.getChosenNodes().getNamesList()));
-                    return answer;
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> switch (method.getName()) {
+                    case "getAdmin", "withTimeout" -> createFake(Admin.class);
+                    case "getStatus" -> ClusterStatus.getDefaultInstance();
+                    case "call" -> {
+                        requests.add(((AdminRequest.Builder) arguments[0]).getMoveNamespace());
+                        yield responseSupplier.get();
+                    }
+                    default -> throw new UnsupportedOperationException(method.getName());
                 }));
-    }
-
-    private @Nullable Object answerCall(String method, Object[] arguments) {
-        return switch (method) {
-            case "getAdmin", "withTimeout" -> createFake(Admin.class);
-            case "getStatus" -> ClusterStatus.getDefaultInstance();
-            case "getSettings" ->
-                NamespaceSettings.newBuilder().setConfiguration(configuration).build();
-            case "configureNamespace" -> {
-                configuration = (NamespaceConfiguration) arguments[1];
-                yield null;
-            }
-            case "moveNamespace" -> null;
-            default -> throw new UnsupportedOperationException(method);
-        };
     }
 }

@@ -132,11 +132,10 @@ final class PlacementCommands {
         return target;
     }
 
-    CompletableFuture<Empty> move(
-            ServingGroup serving, List<String> nodes, RequestBinding binding, long deadlineNanos) {
+    void checkMove(ServingGroup serving, List<String> nodes) {
         GroupDescriptor group = serving.descriptor();
         Arguments.checkMembers(context, nodes);
-        Constraints.checkMembers(context, serving.getConstraints(), nodes);
+        Constraints.checkLabels(context, serving.getConstraints(), nodes);
         List<String> added =
                 nodes.stream().filter(node -> !group.members().contains(node)).toList();
         added.forEach(this::checkReachable);
@@ -146,6 +145,11 @@ final class PlacementCommands {
                     added.stream().map(context::requireMember).toList(), serving.copyBytes());
         }
         OutdatedNodes.requireLevel(added.stream().map(context::requireMember).toList(), serving.featureLevel());
+    }
+
+    /** {@link #checkMove} must have accepted {@code nodes}. */
+    CompletableFuture<Empty> move(
+            GroupDescriptor group, List<String> nodes, RequestBinding binding, long deadlineNanos) {
         return reconfigure(
                 group,
                 nodes,

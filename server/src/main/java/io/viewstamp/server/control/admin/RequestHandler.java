@@ -3,6 +3,7 @@ package io.viewstamp.server.control.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
@@ -13,7 +14,6 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
-import io.viewstamp.protocol.MoveNamespaceRequest;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.PrimaryState;
 import io.viewstamp.protocol.ReplicaName;
@@ -182,15 +182,14 @@ public final class RequestHandler {
                         (group, binding) -> respondDone(
                                 placementCommands.resize(group, resize.getReplicaCount(), binding, deadlineNanos)));
             }
-            case MOVE_NAMESPACE -> {
-                MoveNamespaceRequest move = request.getMoveNamespace();
-                yield runOnGroup(
+            case MOVE_NAMESPACE ->
+                runOnGroup(
                         request,
-                        move.getNamespace(),
+                        request.getMoveNamespace().getNamespace(),
                         deadlineNanos,
-                        (group, binding) -> respondDone(
-                                placementCommands.move(group, move.getNodesList(), binding, deadlineNanos)));
-            }
+                        (group, binding) -> new NamespaceMove(
+                                        context, placement, placementCommands, request, binding, deadlineNanos)
+                                .moveGroup(group));
             case TRANSFER_PRIMARY ->
                 runOnGroup(
                         request,
@@ -396,8 +395,9 @@ public final class RequestHandler {
         CreateNamespaceRequest create = request.getCreateNamespace();
         if (create.getNodesCount() > 0) {
             Arguments.checkMembers(context, create.getNodesList());
-            Constraints.checkMembers(
-                    context, Constraints.toConstraints(create.getConfiguration()), create.getNodesList());
+            PlacementConstraints constraints = Constraints.toConstraints(create.getConfiguration());
+            Constraints.checkLabels(context, constraints, create.getNodesList());
+            Constraints.checkChosenNodes(constraints, create.getNodesList());
         }
         // A group that is being restored has no descriptor until the catalog commits it.
         return create.getRestore()

@@ -46,8 +46,8 @@ public final class Constraints {
         }
     }
 
-    /** Fails if placement would undo a move to {@code nodes}. */
-    public static void checkMembers(ControlContext context, PlacementConstraints constraints, List<String> nodes) {
+    /** Fails if one of {@code nodes} lacks a required label. */
+    public static void checkLabels(ControlContext context, PlacementConstraints constraints, List<String> nodes) {
         for (String node : nodes) {
             if (!constraints.permitsMember(context.requireMember(node))) {
                 throw new ControlException(
@@ -55,6 +55,10 @@ public final class Constraints {
                         "node " + node + " lacks a label of required_labels=" + constraints.requiredLabels());
             }
         }
+    }
+
+    /** Fails if placement would undo a move to {@code nodes} that keeps the chosen nodes. */
+    public static void checkChosenNodes(PlacementConstraints constraints, List<String> nodes) {
         List<String> chosenNodes = constraints.chosenNodes();
         if (!Set.copyOf(nodes).containsAll(chosenNodes)
                 && !Set.copyOf(chosenNodes).containsAll(nodes)) {
