@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,32 @@ class FileWriterMonitorTest {
             output.write('#');
             assertThat(monitor.isWriteInProgress()).isFalse();
         }
+    }
+
+    @Test
+    void changeOfTheModificationTimeIsNoWrite() throws IOException, InterruptedException {
+        Files.writeString(file, "#");
+        assertThat(Files.readString(file)).isEqualTo("#");
+
+        // The JDK would open the file, and set both times.
+        assertThat(new ProcessBuilder("touch", "-m", "-c", file.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        assertThat(monitor.isWriteInProgress()).isFalse();
+    }
+
+    @Test
+    void closeOfAReaderDoesNotEndTheWrite() throws IOException {
+        try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+            assertThat(Files.readString(file)).isEmpty();
+            assertThat(monitor.isWriteInProgress()).isFalse();
+            output.write('#');
+            assertThat(Files.readString(file)).isEqualTo("#");
+            assertThat(monitor.isWriteInProgress()).isTrue();
+        }
+        assertThat(monitor.isWriteInProgress()).isFalse();
     }
 
     @Test

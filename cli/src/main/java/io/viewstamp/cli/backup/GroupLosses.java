@@ -15,6 +15,12 @@ public final class GroupLosses {
     /** The successor of a lost group starts at least this far above the last known revision, and that of a deleted one 2 above it. */
     private static final long MIN_SKIPPED_REVISION_COUNT = 1_000_000;
 
+    /**
+     * More revisions than a group uses before its first full backup: those of 11 days at 100,000 a second. A key that is this much older
+     * was imported or restored, because a successor starts at the wall clock in microseconds, and etcd at 1.
+     */
+    private static final long MAX_UNSEEN_REVISION_COUNT = 100_000_000_000L;
+
     private GroupLosses() {}
 
     /** Must precede the publication of the log with {@code next}, which follows that with {@code previous} after a gap. */
@@ -25,7 +31,7 @@ public final class GroupLosses {
         }
     }
 
-    /** Fails if the group of {@code latest} began with none of its predecessor's keys, and its first log has not expired. */
+    /** Fails if the group of {@code latest} began with no key of its predecessor or of another source, and its first log has not expired. */
     public static void checkLatestState(HistoryDirectory directory, RestorePoint latest) throws IOException {
         NavigableMap<Long, Path> logFiles = directory.listLogFiles();
         Long startRevision = directory.listSuccessorFiles().floorKey(latest.logRevision());
@@ -37,9 +43,10 @@ public final class GroupLosses {
         LogHeader first = LogHeader.readHeader(firstFile);
         ChangeLog previous = ChangeLog.readLog(previousFile.getValue());
         long lostRevision = previous.getEndRevision();
+        long lastCopiedRevision = Math.max(lostRevision, first.first().revision() - MAX_UNSEEN_REVISION_COUNT);
         if (first.mayBelongTo(LogHeader.readHeader(directory.getLogPath(latest.logRevision()))
                         .groupId())
-                && !hasKeyCreatedBy(directory.getBasePath(first.first().revision()), lostRevision)
+                && !hasKeyCreatedBy(directory.getBasePath(first.first().revision()), lastCopiedRevision)
                 && mayHaveKeys(directory, previous)) {
             throw CommandException.ofUsage("backup " + directory.path()
                     + " ends with a namespace that has replaced a lost one, and has none of its keys; restore the lost one with"

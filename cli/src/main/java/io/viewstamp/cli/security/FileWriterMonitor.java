@@ -1,14 +1,18 @@
 package io.viewstamp.cli.security;
 
+import static io.viewstamp.cli.security.Inotify.IN_CLOSE_NOWRITE;
 import static io.viewstamp.cli.security.Inotify.IN_CLOSE_WRITE;
 import static io.viewstamp.cli.security.Inotify.IN_DELETE;
 import static io.viewstamp.cli.security.Inotify.IN_EXCL_UNLINK;
 import static io.viewstamp.cli.security.Inotify.IN_MODIFY;
 import static io.viewstamp.cli.security.Inotify.IN_MOVED_TO;
+import static io.viewstamp.cli.security.Inotify.IN_OPEN;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,12 @@ public final class FileWriterMonitor implements AutoCloseable {
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(FileWriterMonitor.class);
-    private static final int EVENT_MASK = IN_MODIFY | IN_CLOSE_WRITE | IN_MOVED_TO | IN_DELETE | IN_EXCL_UNLINK;
+    private static final int CLOSE_MASK = IN_CLOSE_WRITE | IN_CLOSE_NOWRITE;
+    private static final int REPLACEMENT_MASK = IN_MOVED_TO | IN_DELETE;
+    private static final int EVENT_MASK = IN_OPEN | IN_MODIFY | CLOSE_MASK | REPLACEMENT_MASK | IN_EXCL_UNLINK;
+
+    /** The file's open descriptors that each watch has reported; no count is 0. IN_OPEN does not tell readers from writers. */
+    private final Map<Integer, Integer> openCountsByWatch = new HashMap<>();
 
     private final Path file;
     private final LongSupplier nanoClock;
@@ -60,9 +69,11 @@ public final class FileWriterMonitor implements AutoCloseable {
             if (event.watchDescriptor() == fileWatch
                     || (event.watchDescriptor() == directoryWatch
                             && event.name().equals(fileName))) {
-                isModified = (event.mask() & IN_MODIFY) != 0;
+                applyEvent(event);
             }
         }
+        // truncate(2) and a change of the modification time cause IN_MODIFY without a descriptor, so no close follows.
+        isModified &= !openCountsByWatch.isEmpty();
         if (!isModified) {
             waitStartNanos = null;
             return false;
@@ -78,12 +89,29 @@ public final class FileWriterMonitor implements AutoCloseable {
         return now - waitStartNanos < WRITE_TIMEOUT.toNanos();
     }
 
+    private void applyEvent(Inotify.Event event) {
+        int mask = event.mask();
+        if ((mask & IN_OPEN) != 0) {
+            openCountsByWatch.merge(event.watchDescriptor(), 1, Integer::sum);
+        } else if ((mask & CLOSE_MASK) != 0) {
+            openCountsByWatch.computeIfPresent(event.watchDescriptor(), (_, count) -> count > 1 ? count - 1 : null);
+        } else if ((mask & REPLACEMENT_MASK) != 0) {
+            openCountsByWatch.clear();
+        }
+        if ((mask & (IN_OPEN | IN_CLOSE_NOWRITE)) == 0) {
+            isModified = (mask & IN_MODIFY) != 0;
+        }
+    }
+
     /** A rename or a symbolic link can put another inode at the path. */
     private void updateWatches(Inotify instance) {
         try {
             Path target = file.toRealPath();
             int watch = instance.addWatch(target, EVENT_MASK);
-            isModified &= watch == fileWatch;
+            if (watch != fileWatch) {
+                isModified = false;
+                openCountsByWatch.clear();
+            }
             fileWatch = watch;
             directoryWatch = instance.addWatch(Objects.requireNonNull(target.getParent()), EVENT_MASK);
             fileName = String.valueOf(target.getFileName());

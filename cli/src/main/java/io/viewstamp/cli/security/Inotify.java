@@ -19,6 +19,8 @@ import java.util.List;
 final class Inotify implements AutoCloseable {
     static final int IN_MODIFY = 0x2;
     static final int IN_CLOSE_WRITE = 0x8;
+    static final int IN_CLOSE_NOWRITE = 0x10;
+    static final int IN_OPEN = 0x20;
     static final int IN_MOVED_TO = 0x80;
     static final int IN_DELETE = 0x200;
 

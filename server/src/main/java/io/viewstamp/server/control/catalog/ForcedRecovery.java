@@ -1,6 +1,7 @@
 package io.viewstamp.server.control.catalog;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Member;
 import io.viewstamp.management.PlacementConstraints;
 import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.AdminRequest;
@@ -230,10 +231,19 @@ final class ForcedRecovery {
     /** A shortage of nodes needs an operator, and retries would end in a timeout that hides its reason. */
     private List<String> chooseMembers(
             GroupDescriptor oldGroup, Optional<Survivor> survivor, PlacementConstraints constraints) {
+        int size = starter.getReplacementSize(oldGroup, constraints);
+        List<Member> candidates = Constraints.listRecoveryCandidates(context, constraints, oldGroup.members());
+        if (candidates.size() >= size && !constraints.permitsMember(candidates.get(size - 1))) {
+            int oldSize = oldGroup.members().size();
+            return candidates.stream()
+                    .limit(candidates.size() >= oldSize ? oldSize : size)
+                    .map(Member::name)
+                    .toList();
+        }
         try {
             return starter.chooseMembers(
                     oldGroup.namespace(),
-                    starter.getReplacementSize(oldGroup, constraints),
+                    size,
                     survivor.map(Survivor::copyBytes).orElse(0L),
                     constraints);
         } catch (ControlException e) {

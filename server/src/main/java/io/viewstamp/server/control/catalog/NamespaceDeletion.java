@@ -249,6 +249,10 @@ final class NamespaceDeletion {
                                     seal.getRemainingWaitMillis());
                             NamespaceRecord.Builder update = entry.record().toBuilder();
                             update.getActiveBuilder().setActivated(true).setSeal(seal);
+                            if (!earlierGroups.isEmpty()) {
+                                // The seal's wait includes their holders.
+                                update.clearEtcdImportGroupId();
+                            }
                             List<Long> deletedIds = new ArrayList<>();
                             earlierGroups.forEach(earlier -> deletedIds.add(earlier.groupId()));
                             if (!activeEnd.isSealed()) {

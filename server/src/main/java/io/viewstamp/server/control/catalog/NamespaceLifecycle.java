@@ -163,7 +163,13 @@ final class NamespaceLifecycle {
         }
         OutdatedNodes.requireReplacementSupport(context, adminRequest);
         // A refused statement must not use up the source's exemption.
-        Waits inherited = successorWaits.computeInherited(entry);
+        Waits inherited = request.getIsFromEtcd()
+                ? successorWaits.computeInheritedByImport(entry)
+                : successorWaits.computeInherited(entry);
+        NamespaceRecord.Builder update = record.toBuilder();
+        if (request.getIsFromEtcd() && inherited.equals(Waits.NONE)) {
+            update.setEtcdImportGroupId(request.getGroupId());
+        }
         SuccessorWaits.checkStatement(
                 adminRequest,
                 Math.max(
@@ -174,7 +180,7 @@ final class NamespaceLifecycle {
                         ? completedFuture(Waits.afterEtcd(request.getSource().getLongestTtlMillis()))
                         : successorWaits.claimExemption(entry, request.getSource()))
                 .thenCompose(sourceWaits -> commitActive(
-                        entry,
+                        new Entry(entry.namespace(), update.build(), entry.revision()),
                         computeStartRevision(entry, request.getBackupRevision()),
                         sourceWaits.combineWith(inherited).applyStatement(adminRequest)));
     }

@@ -105,6 +105,21 @@ final class SuccessorWaits {
     }
 
     /**
+     * Returns what an import from etcd inherits. An earlier import whose wait was never stated has granted no lease, so it has
+     * waited only for the holders in etcd, which the new import assesses itself.
+     */
+    Waits computeInheritedByImport(Entry entry) {
+        NamespaceRecord record = entry.record();
+        LockWaitInfo wait = record.getLockWait();
+        return wait.getState() == LockWaitInfo.State.UNSTATED
+                        && wait.getGroupId() != 0
+                        && wait.getGroupId() == record.getEtcdImportGroupId()
+                        && wait.getGroupId() == record.getExemptGroupId()
+                ? Waits.NONE
+                : computeInherited(entry);
+    }
+
+    /**
      * Returns the waits that a restore into the pending group of {@code target} owes to the source of its backup.
      * It uses up the exemption of a sealed source, because a second restore must also wait
      * for the locks of the first.

@@ -8,6 +8,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.server.control.rpc.ControlException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -42,8 +43,25 @@ public final class Constraints {
                     labelled.size() < nodeCount ? FailureCode.FAILED_PRECONDITION : FailureCode.UNAVAILABLE,
                     "replica_count=" + nodeCount + " needs as many live nodes with the labels "
                             + constraints.requiredLabels() + ", but " + labelled.size() + " nodes have them, of which "
-                            + aliveCount + " are alive; see: viewstamp server --label");
+                            + aliveCount + " are alive; " + describeLabelRemedy(constraints, nodeCount - aliveCount));
         }
+    }
+
+    public static String describeLabelRemedy(PlacementConstraints constraints, long missingNodeCount) {
+        return "start or restart " + missingNodeCount + " more with: viewstamp server --label "
+                + String.join(" --label ", constraints.requiredLabels());
+    }
+
+    /**
+     * Returns the live nodes that may hold the group that replaces one on {@code lostMembers}, those with the labels first.
+     * A member without them qualifies, because it would also have kept its replica until another node could take it.
+     */
+    public static List<Member> listRecoveryCandidates(
+            ControlContext context, PlacementConstraints constraints, List<String> lostMembers) {
+        return Capacities.listCandidates(context, List.of()).stream()
+                .filter(node -> constraints.permitsMember(node) || lostMembers.contains(node.name()))
+                .sorted(Comparator.comparing(node -> !constraints.permitsMember(node)))
+                .toList();
     }
 
     /** Fails if one of {@code nodes} lacks a required label. */

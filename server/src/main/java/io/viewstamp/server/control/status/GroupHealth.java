@@ -267,6 +267,24 @@ public final class GroupHealth {
                     status.getWaitingFor() + "; the recovered catalog can refuse the remedy until you start or remove "
                             + String.join(", ", awaitedNodes));
         }
+        if (status.getRemedy().equals(forceCommand)) {
+            explainMissingLabels(status);
+        }
+    }
+
+    private void explainMissingLabels(NamespaceStatus.Builder status) {
+        PlacementConstraints constraints = replicas.values().stream()
+                .filter(replica -> replica.getInfo().getQuotaBytes() > 0)
+                .max(Comparator.comparingLong(ReplicaState::getCommitNumber))
+                .map(replica -> Constraints.toConstraints(replica.getInfo().getConfiguration()))
+                .orElse(PlacementConstraints.NONE);
+        int missingCount = Math.min(members.size(), 3)
+                - Constraints.listRecoveryCandidates(context, constraints, members)
+                        .size();
+        if (!constraints.requiredLabels().isEmpty() && missingCount > 0) {
+            status.setWaitingFor(status.getWaitingFor() + "; too few live nodes have its labels, so before the remedy "
+                    + Constraints.describeLabelRemedy(constraints, missingCount));
+        }
     }
 
     /** The loss declarations replace only the replies of members, and a restarted catalog waits for the other nodes too. */

@@ -207,4 +207,46 @@ class PlacementConstraintTest {
                         "n2", Requests.move("orders", "n1", "n2", "n3"), FailureCode.FAILED_PRECONDITION))
                 .contains(LABEL);
     }
+
+    @Test
+    void forcedRecoveryUsesItsOwnMembersIfNoNodeHasTheLabels() {
+        createNamespaceWithUnmetLabel();
+        cluster.getNode("n4").restartEmpty();
+        cluster.getNode("n5").restartEmpty();
+        cluster.runForMillis(10_000);
+
+        cluster.run("n2", Requests.forceRecovery("orders"));
+
+        assertThat(getMembers("orders")).containsExactlyInAnyOrder("n4", "n5", "n6");
+        assertThat(getStatus("orders").getNoticesList())
+                .singleElement()
+                .asString()
+                .contains("disk=tape");
+    }
+
+    @Test
+    void statusNamesTheLabelsThatAForcedRecoveryNeeds() {
+        createNamespaceWithUnmetLabel();
+        cluster.getNode("n4").kill();
+        cluster.getNode("n5").restartEmpty();
+        cluster.runForMillis(20_000);
+        String remedy = "more with: viewstamp server --label disk=tape";
+        assertThat(getStatus("orders").getWaitingFor()).contains("start or restart 1 " + remedy);
+        assertThat(cluster.runExpectingFailure("n2", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains(remedy);
+
+        cluster.getNode("n1").restartAt("a", "disk=tape");
+        cluster.runForMillis(10_000);
+        cluster.run("n2", Requests.forceRecovery("orders"));
+
+        assertThat(getMembers("orders")).containsExactlyInAnyOrder("n1", "n5", "n6");
+    }
+
+    private void createNamespaceWithUnmetLabel() {
+        cluster.run("n2", Requests.setBalancer(true));
+        cluster.run("n2", Requests.create("orders", "n4", "n5", "n6"));
+        cluster.run("n2", Requests.move("_catalog", "n1", "n2", "n3"));
+        configure("orders", requireLabels("disk=tape"));
+        cluster.runForMillis(5_000);
+    }
 }

@@ -286,6 +286,29 @@ class BackupFollowerTest {
     }
 
     @Test
+    void successorWithKeysFromAnotherSourceIsRestoredByDefault() {
+        Path sourceBackup = directory.resolve("source");
+        startFollower(false);
+        long revision = waitForState(_ -> true).revision();
+        String sourceName = name + "-source";
+        cli.run("namespace create " + sourceName).getText();
+        Namespace source = cluster.getClient().getNamespace(sourceName);
+        // Like a key of etcd, the copied one has a create revision above the last of the deleted namespace.
+        for (long index = 0; index <= revision; index++) {
+            source.put("filler", "");
+            source.delete("filler");
+        }
+        source.put("key", "copied");
+        cli.run("backup -n " + sourceName + " " + sourceBackup).getText();
+        cli.run("namespace delete --yes " + sourceName).getText();
+        cli.run("namespace delete --yes " + name).getText();
+        cli.run("restore -n " + name + " " + sourceBackup).getText();
+        waitForState(point -> point.revision() > revision + 1_000_000);
+
+        assertThat(restoreValue("latest", "")).isEqualTo("copied");
+    }
+
+    @Test
     void namespaceThatIsBeingDeletedGetsNoEmptyHistoryAgain() {
         getNamespace()
                 .withSession(getNamespace().openSession(Duration.ofMinutes(4)))

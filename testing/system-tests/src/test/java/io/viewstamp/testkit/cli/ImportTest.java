@@ -18,7 +18,6 @@ import io.viewstamp.testkit.etcd.EtcdProcesses;
 import io.viewstamp.testkit.process.ChildProcesses;
 import io.viewstamp.testkit.programs.Programs;
 import io.viewstamp.testkit.programs.RunningProgram;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,8 +160,6 @@ class ImportTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "The name inherits the unstated lock wait of the deleted trial, which --keep-leases does not clear")
     void importWithKeptLeasesGrantsLeasesAfterATrial() {
         etcd.grantLease(3600);
         etcd.put("key", ByteString.EMPTY);
