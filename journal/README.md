@@ -103,6 +103,7 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - [Feature levels](decisions/feature-level.md)
 - [Gossip over TCP at a constant cost per node](decisions/gossip.md)
 - [Placement constraints](decisions/placement-constraints.md)
+- [Descriptors of running imports](decisions/pending-descriptors.md)
 - [A move is one request](decisions/move-as-one-request.md)
 - [Placement without a central planner](decisions/placement.md)
 - [Where primaries go](decisions/primary-placement.md)

@@ -319,6 +319,8 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [After a trial, `import --keep-leases` refuses leases](import-after-trial-refuses-leases.md)
 - [The replicas of a running import are not repaired](import-replicas-are-not-repaired.md)
 - [A terminated restore blocked its name for 60 s](interrupted-restore-blocks-name.md)
+- [A namespace with unmet labels could not be recovered](missing-labels-block-recovery.md)
+- [`restore` refused a namespace that was imported after a deletion](restore-refuses-imported-namespace.md)
 - [Full backups beside a watch failed as compacted](list-beside-watch-is-compacted.md)
 - [A majority of all nodes served a replaced group after a restart](majority-of-nodes-serves-replaced-group.md)
 - [No disaster recovery while a node ran 0.3.0](no-recovery-during-upgrade.md)
@@ -497,6 +499,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 - [Clients printed tokens and keys](clients-print-secrets.md)
 - [Python, Node and Go refused valid TLS files](clients-refuse-valid-tls-files.md)
 - [A half-written access file revokes the missing clients](half-written-access-file.md)
+- [A change of the access file's modification time delayed a revocation](modification-time-delays-revocation.md)
 - [An invalid access file leaves revoked rights in force](invalid-access-file-keeps-rights.md)
 - [An invalid line or key hid later revocations from clients](invalid-line-hides-revocations.md)
 - [One host takes all connections of a node](one-host-takes-all-connections.md)

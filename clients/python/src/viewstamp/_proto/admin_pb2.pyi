@@ -345,20 +345,22 @@ class StatusRequest(_message.Message):
     def __init__(self, namespace: _Optional[str] = ..., local_only: bool = ...) -> None: ...
 
 class ClusterStatus(_message.Message):
-    __slots__ = ("cluster_id", "reporting_node", "balancer_paused", "nodes", "namespaces", "catalog")
+    __slots__ = ("cluster_id", "reporting_node", "balancer_paused", "nodes", "namespaces", "catalog", "pending_groups")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     REPORTING_NODE_FIELD_NUMBER: _ClassVar[int]
     BALANCER_PAUSED_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NAMESPACES_FIELD_NUMBER: _ClassVar[int]
     CATALOG_FIELD_NUMBER: _ClassVar[int]
+    PENDING_GROUPS_FIELD_NUMBER: _ClassVar[int]
     cluster_id: int
     reporting_node: str
     balancer_paused: bool
     nodes: _containers.RepeatedCompositeFieldContainer[NodeStatus]
     namespaces: _containers.RepeatedCompositeFieldContainer[NamespaceStatus]
     catalog: NamespaceStatus
-    def __init__(self, cluster_id: _Optional[int] = ..., reporting_node: _Optional[str] = ..., balancer_paused: bool = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., catalog: _Optional[_Union[NamespaceStatus, _Mapping]] = ...) -> None: ...
+    pending_groups: _containers.RepeatedCompositeFieldContainer[NamespaceStatus]
+    def __init__(self, cluster_id: _Optional[int] = ..., reporting_node: _Optional[str] = ..., balancer_paused: bool = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., catalog: _Optional[_Union[NamespaceStatus, _Mapping]] = ..., pending_groups: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
     __slots__ = ("name", "address", "zone", "state", "replica_count", "primary_count", "stale_group_ids", "etcd_addresses", "set_aside_replicas", "http_address", "resources", "feature_level", "busiest_clients", "sick_reason", "faulty_links", "labels")

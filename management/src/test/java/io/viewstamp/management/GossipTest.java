@@ -46,6 +46,27 @@ class GossipTest {
     }
 
     @Test
+    void commitOfAPendingGroupMergesWithItsLaterEpoch() {
+        TestCluster cluster = TestCluster.create(1, 6, 0);
+        GroupDescriptor initial =
+                new GroupDescriptor(1, "orders", 0, List.of("n97"), List.of(), false, ByteString.EMPTY);
+        GroupDescriptor later =
+                new GroupDescriptor(1, "orders", 1, List.of("n98"), List.of("n97"), false, ByteString.EMPTY);
+        cluster.splitAt(3);
+        cluster.getNode(1).manager.publishDescriptor(initial);
+        cluster.getNode(5).manager.publishDescriptor(later.toPending(List.of("region=eu")));
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.getNode(5).manager.findDescriptor("orders")).isNull();
+
+        cluster.heal();
+
+        cluster.runUntil(ofSeconds(10), cluster::haveNodesAgreed);
+        assertThat(cluster.getRunningNodes())
+                .allSatisfy(node ->
+                        assertThat(node.manager.findDescriptor("orders")).isEqualTo(later));
+    }
+
+    @Test
     void peersFollowAChangedAddress() {
         TestCluster cluster = TestCluster.create(3, 8, 8);
         for (TestNode node : cluster.getRunningNodes()) {

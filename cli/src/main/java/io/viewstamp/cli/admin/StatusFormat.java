@@ -52,6 +52,7 @@ final class StatusFormat {
         status.getNodesList().forEach(node -> sections.addAll(describeFaults(node)));
 
         List<NamespaceStatus> groups = new ArrayList<>(status.getNamespacesList());
+        groups.addAll(status.getPendingGroupsList());
         if (status.hasCatalog()) {
             groups.add(status.getCatalog());
         }
@@ -197,12 +198,15 @@ final class StatusFormat {
         }
         ArrayNode namespaces = result.putArray("namespaces");
         status.getNamespacesList().forEach(group -> putGroup(namespaces.addObject(), group));
+        ArrayNode pendingGroups = result.putArray("pending_groups");
+        status.getPendingGroupsList().forEach(group -> putGroup(pendingGroups.addObject(), group));
         if (status.hasCatalog()) {
             putGroup(result.putObject("catalog"), status.getCatalog());
         }
         RemedyPlan plan = RemedyPlan.create(
                 status,
-                Stream.concat(Stream.of(status.getCatalog()), status.getNamespacesList().stream())
+                Stream.of(List.of(status.getCatalog()), status.getNamespacesList(), status.getPendingGroupsList())
+                        .flatMap(List::stream)
                         .toList());
         ObjectNode remedy = result.putObject("remedy_plan").put("new_node_count", plan.newNodeCount());
         plan.outdatedNodes().forEach(remedy.putArray("outdated_nodes")::add);

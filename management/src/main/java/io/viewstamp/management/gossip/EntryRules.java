@@ -22,6 +22,7 @@ public final class EntryRules {
                 .addAllPreviousMembers(descriptor.previousMembers())
                 .setDeleted(descriptor.deleted())
                 .setReplaced(descriptor.replaced())
+                .addAllPendingLabels(descriptor.pendingLabels())
                 .setProtocolBytes(descriptor.protocolBytes())
                 .build();
     }
@@ -35,7 +36,8 @@ public final class EntryRules {
                 entry.getPreviousMembersList(),
                 entry.getDeleted(),
                 entry.getProtocolBytes(),
-                entry.getReplaced());
+                entry.getReplaced(),
+                entry.getPendingLabelsList());
     }
 
     /** Returns the name of the item that {@code entry} is a version of. */
@@ -60,6 +62,27 @@ public final class EntryRules {
                         || entry.getMember().getAddress().isEmpty())) {
             throw new IllegalArgumentException("member entry has an empty name or address");
         }
+    }
+
+    /**
+     * Returns the version that competes with {@code previous} when {@code entry} arrives. The catalog commits a pending group while
+     * its members can start later epochs, so a pending and a committed descriptor merge to the later one, under the committed name.
+     */
+    static Entry combineEntries(Entry previous, Entry entry) {
+        if (!entry.hasGroup() || isPending(previous) == isPending(entry)) {
+            return entry;
+        }
+        Entry pending = isPending(entry) ? entry : previous;
+        Entry committed = isPending(entry) ? previous : entry;
+        return compareVersions(pending, committed) > 0
+                ? pending.toBuilder()
+                        .setGroup(toEntry(toDescriptor(pending.getGroup()).toCommitted()))
+                        .build()
+                : committed;
+    }
+
+    private static boolean isPending(Entry entry) {
+        return entry.getGroup().getNamespace().startsWith(GroupDescriptor.PENDING_PREFIX);
     }
 
     static int compareVersions(Entry first, Entry second) {
@@ -96,7 +119,7 @@ public final class EntryRules {
                 };
             case GROUP ->
                 new long[] {
-                    entry.getGroup().getDeleted() ? 1 : 0, entry.getGroup().getEpoch()
+                    entry.getGroup().getDeleted() ? 1 : 0, entry.getGroup().getEpoch(), isPending(entry) ? 0 : 1
                 };
             case HINT ->
                 new long[] {

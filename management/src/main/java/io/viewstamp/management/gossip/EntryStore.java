@@ -70,10 +70,11 @@ public final class EntryStore {
         return buckets.get(bucketIndex).values();
     }
 
-    private void putEntry(Entry entry, @Nullable String source, boolean restored) {
-        String key = EntryRules.getKey(entry);
+    private void putEntry(Entry received, @Nullable String source, boolean restored) {
+        String key = EntryRules.getKey(received);
         int bucketIndex = Math.floorMod(key.hashCode(), BUCKET_COUNT);
         HashedEntry previous = buckets.get(bucketIndex).get(key);
+        Entry entry = previous == null ? received : EntryRules.combineEntries(previous.entry(), received);
         int order = previous == null ? 1 : EntryRules.compareVersions(entry, previous.entry());
         if (order < 0 || (order == 0 && previous != null && entry.equals(previous.entry()))) {
             return;
@@ -91,6 +92,7 @@ public final class EntryStore {
         if (!restored && EntryRules.requiresStorage(previous == null ? null : previous.entry(), entry)) {
             records.storeRecord(key, StoredRecord.newBuilder().setEntry(entry));
         }
-        listener.onEntryChanged(entry, source, restored);
+        // The source lacks a combined entry too.
+        listener.onEntryChanged(entry, entry.equals(received) ? source : null, restored);
     }
 }

@@ -527,7 +527,7 @@ public final class GossipManager implements Manager {
             prober.addReplacedMembers(group.members());
         }
         if (created && !group.deleted()) {
-            selector.releaseReservation(group.namespace());
+            selector.releaseReservation(group.getCommittedNamespace());
         }
         host.onGroupChanged(group);
         supervisor.reconcileGroup(group.groupId());

@@ -181,7 +181,9 @@ final class ReplicaSupervisor {
                     replica.members(),
                     replica.previousMembers(),
                     false,
-                    replica.protocolBytes()));
+                    replica.protocolBytes(),
+                    false,
+                    group.pendingLabels()));
         } else if (replica.serving()) {
             long requestRate = requestRates.findRate(groupId).orElse(directory.getRequestRate(groupId));
             directory.publishOwnHint(group, replica.view(), replica.storedBytes(), requestRate);

@@ -117,7 +117,9 @@ public record ClusterView(
     /** Returns true if the constraints of {@code group} allow an optional move from {@code source} to a candidate. */
     boolean permitsSwap(LedGroup group, String source, String destination) {
         PlacementConstraints constraints = group.getConstraints();
-        return !constraints.chosenNodes().contains(source)
+        // A pending group was placed by its final size, which its replicas do not show yet.
+        return !group.descriptor().isPending()
+                && !constraints.chosenNodes().contains(source)
                 && (!isPreferredPrimary(source, constraints)
                         || group.swapMember(source, destination).stream()
                                 .anyMatch(node -> isPreferredPrimary(node, constraints)));

@@ -25,7 +25,7 @@ public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
     }
 
     PlacementConstraints getConstraints() {
-        return replica.constraints();
+        return descriptor.isPending() ? descriptor.getPendingConstraints() : replica.constraints();
     }
 
     ReplicaRequirements getRequirements() {

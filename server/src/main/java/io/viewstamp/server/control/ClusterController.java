@@ -343,7 +343,7 @@ public final class ClusterController implements ControlPlane {
             } else if (descriptor.deleted()) {
                 dataPlane.deleteGroup(descriptor.groupId());
             } else {
-                dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));
+                updateRoute(descriptor);
             }
             if (descriptor.isCatalog()) {
                 reconcileCatalogSoon();
@@ -360,9 +360,15 @@ public final class ClusterController implements ControlPlane {
             if (!member.address().equals(addressesByNode.put(member.name(), member.address()))) {
                 for (GroupDescriptor descriptor : manager.getDescriptors()) {
                     if (descriptor.members().contains(member.name())) {
-                        dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));
+                        updateRoute(descriptor);
                     }
                 }
+            }
+        }
+
+        private void updateRoute(GroupDescriptor descriptor) {
+            if (!descriptor.isPending()) {
+                dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));
             }
         }
     }

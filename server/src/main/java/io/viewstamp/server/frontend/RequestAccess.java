@@ -141,13 +141,21 @@ final class RequestAccess {
             admin.getNamespacesBuilder().clearNamespaces().addAllNamespaces(routes);
         } else if (admin.hasStatus()) {
             ClusterStatus.Builder status = admin.getStatusBuilder();
-            List<NamespaceStatus> namespaces = status.getNamespacesList().stream()
-                    .filter(namespace -> principal.hasRight(namespace.getName(), Right.READ))
-                    .toList();
-            status.clearNamespaces().addAllNamespaces(namespaces);
+            List<NamespaceStatus> namespaces = selectReadableGroups(status.getNamespacesList());
+            List<NamespaceStatus> pendingGroups = selectReadableGroups(status.getPendingGroupsList());
+            status.clearNamespaces()
+                    .addAllNamespaces(namespaces)
+                    .clearPendingGroups()
+                    .addAllPendingGroups(pendingGroups);
             status.getNodesBuilderList()
                     .forEach(node -> node.clearBusiestClients().clearSetAsideReplicas());
         }
+    }
+
+    private List<NamespaceStatus> selectReadableGroups(List<NamespaceStatus> groups) {
+        return groups.stream()
+                .filter(group -> principal.hasRight(group.getName(), Right.READ))
+                .toList();
     }
 
     private @Nullable Response checkRight(Request request, String namespace, Right required) {

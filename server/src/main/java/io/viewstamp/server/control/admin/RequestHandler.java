@@ -399,7 +399,7 @@ public final class RequestHandler {
             Constraints.checkLabels(context, constraints, create.getNodesList());
             Constraints.checkChosenNodes(constraints, create.getNodesList());
         }
-        // A group that is being restored has no descriptor until the catalog commits it.
+        // A group that is being restored must not be published under its name until the catalog commits it.
         return create.getRestore()
                 ? catalog.call(request, deadlineNanos).thenApply(reply -> Descriptors.fromGroupState(reply.getGroup()))
                 : catalog.callForGroup(request, deadlineNanos);

@@ -187,13 +187,13 @@ final class CatalogInventory {
 
     private List<GroupDescriptor> listInheritedGroups() {
         return context.directory().getDescriptors().stream()
-                .filter(group -> store.isInherited(group.groupId()))
+                .filter(group -> store.isInherited(group.groupId()) && !group.isPending())
                 .toList();
     }
 
     /** Returns false if the group's state is not known yet. */
     private CompletableFuture<Boolean> finishGroup(long groupId, ClusterStatusQuery survey) {
-        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        GroupDescriptor group = context.findCommittedGroup(groupId);
         if (group == null) {
             return completedFuture(tryDeleteUnfinishedGroup(groupId, survey));
         }

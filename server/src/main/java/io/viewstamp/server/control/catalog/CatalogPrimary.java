@@ -196,7 +196,7 @@ final class CatalogPrimary {
 
     /** A forced recovery records its pending group before any other step, and a deletion its flag. */
     private CompletableFuture<Boolean> isGroupCurrent(long groupId) {
-        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        GroupDescriptor group = context.findCommittedGroup(groupId);
         // Until its inventory is complete, a rebuilt catalog may not know what its predecessor has replaced.
         if (group == null || !inventory.isComplete()) {
             return completedFuture(false);
@@ -360,7 +360,7 @@ final class CatalogPrimary {
     private void resumeEntry(Entry entry) {
         NamespaceRecord record = entry.record();
         if (record.getActive().getMembersCount() > 0
-                && context.directory().findDescriptor(record.getActive().getGroupId()) == null) {
+                && context.findCommittedGroup(record.getActive().getGroupId()) == null) {
             lifecycle.publishActiveGroup(entry);
         } else if (record.hasActive() && store.isInherited(record.getActive().getGroupId())) {
             undescribedGroupIds.add(record.getActive().getGroupId());
@@ -388,6 +388,7 @@ final class CatalogPrimary {
         PendingGroup pending = entry.record().getPending();
         if (pending.getImporting() && !restoresByGroupId.containsKey(pending.getGroupId())) {
             refreshRestore(pending.getGroupId(), entry.namespace(), pending.getMembersList());
+            lifecycle.publishImportingGroup(entry);
             abortRestoreWhenIdle(pending.getGroupId());
         }
     }

@@ -239,7 +239,7 @@ final class CatalogStore {
     }
 
     private void announceEnd(long groupId, String namespace, UnaryOperator<GroupDescriptor> change) {
-        GroupDescriptor known = context.directory().findDescriptor(groupId);
+        GroupDescriptor known = context.findCommittedGroup(groupId);
         if (known == null || !known.deleted()) {
             context.directory()
                     .publishDescriptor(

@@ -357,10 +357,24 @@ final class NamespaceLifecycle {
                                 .setGroupId(groupId));
     }
 
-    /** Publishes the active group's first epoch, unless gossip knows the group, and returns its latest descriptor. */
+    /** Gives the importing group of {@code entry} a descriptor, so that it is repaired and drained like any other. */
+    void publishImportingGroup(Entry entry) {
+        PendingGroup pending = entry.record().getPending();
+        if (context.directory().findDescriptor(pending.getGroupId()) == null
+                && OutdatedNodes.hasPendingDescriptorSupport(context)) {
+            context.directory()
+                    .publishDescriptor(
+                            Descriptors.createInitial(pending.getGroupId(), entry.namespace(), pending.getMembersList())
+                                    .toPending(pending.getConfiguration()
+                                            .getRequiredLabels()
+                                            .getNamesList()));
+        }
+    }
+
+    /** Publishes the active group under its name, unless gossip knows that, and returns its latest descriptor. */
     GroupDescriptor publishActiveGroup(Entry entry) {
         ActiveGroup active = entry.record().getActive();
-        if (context.directory().findDescriptor(active.getGroupId()) == null) {
+        if (context.findCommittedGroup(active.getGroupId()) == null) {
             if (active.getMembersCount() == 0) {
                 throw new ControlException(
                         FailureCode.UNAVAILABLE,

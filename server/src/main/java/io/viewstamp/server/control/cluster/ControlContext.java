@@ -51,6 +51,13 @@ public record ControlContext(NodeIdentity identity, ClusterDirectory directory, 
         return descriptor;
     }
 
+    /** Returns the descriptor of a group, also of a deleted one, unless it is pending. */
+    @Nullable
+    public GroupDescriptor findCommittedGroup(long groupId) {
+        GroupDescriptor descriptor = directory.findDescriptor(groupId);
+        return descriptor == null || descriptor.isPending() ? null : descriptor;
+    }
+
     public Member requireMember(String node) {
         Member member = directory.findMember(node);
         if (member == null) {

@@ -77,7 +77,7 @@ public final class Descriptors {
     }
 
     public static String getDisplayName(GroupDescriptor descriptor) {
-        return descriptor.isCatalog() ? CATALOG_DISPLAY_NAME : descriptor.namespace();
+        return descriptor.isCatalog() ? CATALOG_DISPLAY_NAME : descriptor.getCommittedNamespace();
     }
 
     public static Route createRoute(ClusterDirectory directory, GroupDescriptor descriptor) {

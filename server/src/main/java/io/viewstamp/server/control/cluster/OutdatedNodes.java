@@ -93,6 +93,12 @@ public final class OutdatedNodes {
         return member != null && member.featureLevel() >= Math.min(FeatureLevel.COMPLETE_RECOVERY, ownLevel);
     }
 
+    /** Release 0.4.0 would list a pending group as a namespace, and could keep its pending name after the commit. */
+    public static boolean hasPendingDescriptorSupport(ControlContext context) {
+        return selectOutdatedNodes(context.directory().getMembers(), FeatureLevel.SEQUENCED_IMPORTS).stream()
+                .allMatch(node -> node.intent() == NodeIntent.REMOVED);
+    }
+
     public static void requireConfigurationSupport(ControlContext context) {
         requireMinLevel(
                 context,

@@ -67,8 +67,9 @@ public final class GroupHealth {
         if (status.getPrimary().isEmpty()) {
             explainOutage(status);
         } else {
-            PlacementConstraints constraints =
-                    Constraints.toConstraints(Objects.requireNonNull(replicas.get(status.getPrimary()))
+            PlacementConstraints constraints = descriptor.isPending()
+                    ? descriptor.getPendingConstraints()
+                    : Constraints.toConstraints(Objects.requireNonNull(replicas.get(status.getPrimary()))
                             .getInfo()
                             .getConfiguration());
             explainBlockedRepair(status, constraints);
@@ -116,7 +117,11 @@ public final class GroupHealth {
             status.setLockWait(primary.getInfo().getLockWait().toBuilder().setNamespace(status.getName()));
         }
         switch (primary.getInfo().getLifecycle()) {
-            case CREATED -> status.setWaitingFor("its activation by the catalog's primary");
+            case CREATED ->
+                status.setWaitingFor(
+                        descriptor.isPending()
+                                ? "the end of its import or restore"
+                                : "its activation by the catalog's primary");
             case SEALED ->
                 status.setDeleting(true)
                         .setWaitingFor("its grants to expire, because it is being deleted; their longest TTL is "
@@ -212,7 +217,9 @@ public final class GroupHealth {
     }
 
     private void explainOutage(NamespaceStatus.Builder status) {
-        String forceCommand = "viewstamp namespace force-recover " + status.getName();
+        // The source of a pending group still has its data.
+        String forceCommand =
+                "viewstamp namespace " + (descriptor.isPending() ? "delete " : "force-recover ") + status.getName();
         int toleratedCount = members.size() / 2;
         List<String> lost = getLostMembers();
         boolean isRecoverable = members.stream()

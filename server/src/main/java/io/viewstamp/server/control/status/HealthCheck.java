@@ -103,7 +103,7 @@ public final class HealthCheck {
         Map<String, Long> requestRates = new TreeMap<>();
         for (HostedReplica replica : replicas) {
             GroupDescriptor group = directory.findDescriptor(replica.groupId());
-            if (replica.report().serving() && group != null && !group.isCatalog()) {
+            if (replica.report().serving() && group != null && !group.isCatalog() && !group.isPending()) {
                 requestRates.put(group.namespace(), directory.getRequestRate(group.groupId()));
             }
         }

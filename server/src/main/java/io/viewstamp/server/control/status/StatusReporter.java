@@ -53,7 +53,7 @@ public final class StatusReporter {
         context.requireCatalog();
         NamespaceList.Builder list = NamespaceList.newBuilder();
         getGroups().stream()
-                .filter(group -> !group.isCatalog())
+                .filter(group -> !group.isCatalog() && !group.isPending())
                 .forEach(group -> list.addNamespaces(Descriptors.createRoute(context.directory(), group)));
         return list.build();
     }
@@ -161,6 +161,8 @@ public final class StatusReporter {
                     describeGroup.apply(group).toBuilder().addAllNotices(listNotices(group, survey));
             if (group.isCatalog()) {
                 status.setCatalog(description);
+            } else if (group.isPending()) {
+                status.addPendingGroups(description);
             } else {
                 status.addNamespaces(description);
             }
