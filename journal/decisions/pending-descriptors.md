@@ -17,3 +17,4 @@ replicas again. So `EntryRules.combineEntries` merges the two independently: the
 **Status.** The groups have their own field, so that programs which iterate over the namespaces see no name that they cannot address. The status page does not show them.
 
 **After the loss of the catalog,** a pending descriptor counts as none: the group is deleted once its members show that it has never served.
+If the operator has removed some of them instead, it is set aside. The first version left it, which would have kept its last member unready, and `status` would have advised deleting a name that another group may have taken.

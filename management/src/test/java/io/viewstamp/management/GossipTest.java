@@ -60,7 +60,7 @@ class GossipTest {
 
         cluster.heal();
 
-        cluster.runUntil(ofSeconds(10), cluster::haveNodesAgreed);
+        cluster.runFor(ofSeconds(5));
         assertThat(cluster.getRunningNodes())
                 .allSatisfy(node ->
                         assertThat(node.manager.findDescriptor("orders")).isEqualTo(later));

@@ -143,7 +143,7 @@ final class CatalogInventory {
         return collectGroups()
                 .thenCompose(survey -> {
                     Set<Long> groupIds = new TreeSet<>(survey.getGroupIds());
-                    listInheritedGroups().forEach(group -> groupIds.add(group.groupId()));
+                    context.directory().getDescriptors().forEach(group -> groupIds.add(group.groupId()));
                     groupIds.removeIf(groupId -> !store.isInherited(groupId));
                     return Futures.runAll(groupIds, groupId -> finishGroup(groupId, survey));
                 })
@@ -195,7 +195,8 @@ final class CatalogInventory {
     private CompletableFuture<Boolean> finishGroup(long groupId, ClusterStatusQuery survey) {
         GroupDescriptor group = context.findCommittedGroup(groupId);
         if (group == null) {
-            return completedFuture(tryDeleteUnfinishedGroup(groupId, survey));
+            return completedFuture(
+                    tryDeleteUnfinishedGroup(groupId, survey) || trySetAsidePendingGroup(groupId, survey));
         }
         if (group.deleted()) {
             return completedFuture(true);
@@ -225,10 +226,7 @@ final class CatalogInventory {
     /** A missing descriptor proves nothing, so the members must also show that the group has never served clients. */
     private boolean tryDeleteUnfinishedGroup(long groupId, ClusterStatusQuery survey) {
         Collection<ReplicaState> replicas = survey.getReplicas(groupId).values();
-        boolean unfinished = complete
-                && replicas.stream()
-                        .allMatch(replica ->
-                                !replica.getLoading() && replica.getInfo().getLifecycle() == Lifecycle.CREATED)
+        boolean unfinished = showsNoActivation(replicas)
                 && replicas.stream()
                         .anyMatch(replica -> replica.getServing()
                                 || replica.getMembersList().stream().allMatch(survey::hasReplied));
@@ -236,6 +234,30 @@ final class CatalogInventory {
             store.announceDeletion(groupId, UNKNOWN_NAMESPACE);
         }
         return unfinished;
+    }
+
+    /**
+     * The descriptor of an import that has lost its majority would keep its members unready. Removed members may have activated
+     * the group unseen, so its replicas keep their data, and its name gets the waits of a lost group.
+     */
+    private boolean trySetAsidePendingGroup(long groupId, ClusterStatusQuery survey) {
+        GroupDescriptor pending = context.directory().findDescriptor(groupId);
+        if (pending == null
+                || !showsNoActivation(survey.getReplicas(groupId).values())
+                || pending.members().stream()
+                        .anyMatch(node -> !survey.hasReplied(node)
+                                && context.getNodeNames().contains(node))) {
+            return false;
+        }
+        store.announceReplacement(groupId, pending.getCommittedNamespace());
+        return true;
+    }
+
+    private boolean showsNoActivation(Collection<ReplicaState> replicas) {
+        return complete
+                && replicas.stream()
+                        .allMatch(replica ->
+                                !replica.getLoading() && replica.getInfo().getLifecycle() == Lifecycle.CREATED);
     }
 
     /** Only a deletion seals a group. */

@@ -234,7 +234,7 @@ final class CatalogStore {
         announceEnd(groupId, namespace, GroupDescriptor::toDeleted);
     }
 
-    private void announceReplacement(long groupId, String namespace) {
+    void announceReplacement(long groupId, String namespace) {
         announceEnd(groupId, namespace, GroupDescriptor::toReplaced);
     }
 

@@ -13,6 +13,7 @@ import io.viewstamp.server.control.cluster.Capacities;
 import io.viewstamp.server.control.cluster.Constraints;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.cluster.GroupIds;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import java.util.Comparator;
@@ -64,7 +65,14 @@ public final class GroupHealth {
         status.getMembersBuilderList().stream()
                 .filter(member -> isUnresponsive(member.getNode()))
                 .forEach(member -> member.setStatus("unresponsive"));
-        if (status.getPrimary().isEmpty()) {
+        GroupDescriptor catalog = context.findCatalog();
+        if (descriptor.isPending()
+                && catalog != null
+                && descriptor.groupId() < GroupIds.getFirstNamespaceId(catalog.groupId())) {
+            status.setWaitingFor(
+                    "the catalog to discard it, because its import or restore has ended with an earlier catalog;"
+                            + " start or remove the absent nodes");
+        } else if (status.getPrimary().isEmpty()) {
             explainOutage(status);
         } else {
             PlacementConstraints constraints = descriptor.isPending()

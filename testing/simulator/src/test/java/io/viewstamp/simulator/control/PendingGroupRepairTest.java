@@ -11,6 +11,7 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -113,6 +114,30 @@ class PendingGroupRepairTest {
         cluster.run("n1", Requests.delete("imported"));
 
         cluster.waitUntil("the group is gone", () -> cluster.getStatus("n6").getPendingGroupsCount() == 0);
+    }
+
+    @Test
+    void groupThatIsLostWithTheCatalogIsSetAside() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.move("default", "n4", "n5", "n6"));
+        cluster.run("n1", Requests.startRestore("imported", "n1", "n2", "n4"));
+        cluster.runForMillis(1_000);
+        cluster.getNode("n1").kill();
+        cluster.getNode("n2").kill();
+        cluster.runForMillis(20_000);
+        cluster.run("n4", Requests.forceRecovery("_catalog"));
+        assertThat(cluster.getStatus("n4").getPendingGroups(0).getRemedy()).isEmpty();
+
+        for (String node : List.of("n1", "n2")) {
+            cluster.run(
+                    "n4",
+                    AdminRequest.newBuilder()
+                            .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node)));
+        }
+
+        cluster.waitUntil("the group is gone", () -> cluster.getStatus("n4").getPendingGroupsCount() == 0);
+        assertThat(listNamespaces(cluster)).containsExactly("default");
+        cluster.run("n4", Requests.startRestore("imported"));
     }
 
     private static List<String> listNamespaces(ScriptedCluster cluster) {
