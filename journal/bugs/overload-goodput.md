@@ -32,5 +32,11 @@ So the fix above does not suffice. No deterministic test shows the remaining cau
 | Before, with a profiler | 117,912 | 76% | 37% | 31 | Failed |
 | With the fix, a profiler and `G1HeapWastePercent=12` | 169,988 | 84% | 39% | 0 | Passed |
 | With the fix | 179,552 | 72% | 32% | 0 | Failed; the generators did not send 68% of the load |
+| With the fix, and only the first compiler, so that the generators suffice | 105,491 | 96% | 43% | 0 | Passed |
+| The same, and a write counts twice in its queue's turn | 132,607 | 89% | 32% | 0 | Failed; 97.7% succeeded beside the hot namespace |
 
-The peaks differ with the machine's other load, and not because of the fix. The margin stays small: the load has 30% writes, but reads and writes take equal turns, and a write costs several reads.
+The peaks also differ with the machine's other load. The load has 30% writes, but reads and writes take equal turns, and a write costs several reads. The last row corrects that share.
+It was not kept, because its one run shows no better fraction.
+
+**Remains.** Beside the hot namespace, 87 to 100% of the calls succeeded where the generators sufficed, against a limit of 99%. A loop that reads late refuses the neighbors too, with a delay that can exceed their timeout.
+Whether that is the cause was not traced.

@@ -9,5 +9,6 @@
 **Fix.** A worker waits for a timely renewal, and then resigns all its shards [in one entry](../decisions/cheap-loss.md), which also grants them again.
 
 **Test.** `LateRenewalTest.lossesEndSoonAfterAPauseOfAllNodes`, `LateWorkerTest` and `LateWorkersTest`. In the tester's script all shards were owned after 4 to 6 s, and none was lost again.
+Two later runs needed 4 and 3 s. In the slower one the generators' loops were up to 0.7 s late and the nodes had CPU time to spare, so nothing was changed for the limit of 5 s.
 
 **Cost.** A new command at feature level 5. Clients up to 0.4.0 still resign each shard at once.

@@ -24,8 +24,8 @@ Polling every link each 12.5 ms would save up to that much more. It was not buil
 ## An exhausted packet rate (open)
 
 - **Two seeds changed the view.** In the traced one, the primary's packet queue grew from 20 to 90 ms between two probes, in the first 0.3 s of the load. The backups cannot tell that from a pause.
-- **Three had a goodput of 2,991 to 3,352, against a limit of 3,500.** In the traced one, the nodes refused nothing after 2 s, and reported delays of at most 20 ms. A client's window follows only those reports,
-  so it had grown to 200 or 300 calls while the packet queue overflowed. Presumably the connections then wait for retransmission timeouts.
+- **Three had a goodput of 2,991 to 3,352, against a limit of 3,500.** In the traced one, the nodes refused nothing after 2 s, and reported delays of at most 20 ms. The namespace's windows had grown to 200 or 300 calls.
+  A connection's window follows the network's delay, but its target is 150 ms, and the simulated queue drops packets at 100. Presumably the connections then wait for retransmission timeouts.
 
-A window that also follows the network's delay would have to ignore single losses, in all four clients. It was not tried. At ten times the capacity, one of eight seeds was below the limit and none changed the view,
+A lower target in the clients was not tried. At ten times the capacity, one of eight seeds was below the limit and none changed the view,
 so no load was found that fails reliably enough for an expected failure.
