@@ -212,3 +212,4 @@ it differs from the [manual](../README.md#documentation), the manual holds.
 - Experiment: [The check before release 0.4.0](experiments/release-check.md)
 - Experiment: [All clients and the etcd API under faults](experiments/all-clients-under-faults.md)
 - Experiment: [Seeded defects](experiments/seeded-defects.md)
+- Experiment: [A second reading of the tests that the last fixes changed](experiments/second-reading-of-changed-tests.md)

@@ -20,7 +20,13 @@ class ResumedNodeStatusTest extends ScriptedFailureTest {
 
     @Test
     void nodeThatResumesReportsNoOutage() {
-        cluster = ScriptedCluster.startInitialized(5, seed);
+        for (int index = 0; index < 4; index++) {
+            checkStatusAcrossPauses(4 * seed + index);
+        }
+    }
+
+    private void checkStatusAcrossPauses(long clusterSeed) {
+        cluster = ScriptedCluster.startInitialized(5, clusterSeed);
         connectClient();
         IntStream.range(0, 8).forEach(index -> cluster.run(primary, Requests.create("ns" + index)));
         cluster.runForMillis(5_000);
