@@ -38,5 +38,15 @@ So the fix above does not suffice. No deterministic test shows the remaining cau
 The peaks also differ with the machine's other load. The load has 30% writes, but reads and writes take equal turns, and a write costs several reads. The last row corrects that share.
 It was not kept, because its one run shows no better fraction.
 
+On a machine of its own with 32 cores, before (7d120113) and after (4384804a) alternated:
+
+| Code | Peak | Goodput, of the peak | Groups that changed view | Result |
+|---|---|---|---|---|
+| Before | 123,378; 142,130; 122,979 | 76%; 66%; 84% | 11; 31; 31 | All failed |
+| After | 173,364; 153,774 | 94%; 94% | 0 | Passed |
+| After | 505,299 | 74% | 0 | Failed; 88% succeeded beside the hot namespace and afterwards |
+
+The last run's threefold peak is unexplained. Each run was followed by `recovery-under-load`, which a timeout of 280 s cut short five times and which exited with 3 the last time, so leftover processes are not ruled out.
+
 **Remains.** Beside the hot namespace, 87 to 100% of the calls succeeded where the generators sufficed, against a limit of 99%. A loop that reads late refuses the neighbors too, with a delay that can exceed their timeout.
 Whether that is the cause was not traced.

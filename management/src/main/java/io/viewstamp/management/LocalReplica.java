@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param primary the primary of {@code view}, whether or not that view has started
  * @param serving true on a primary that accepts requests
- * @param caughtUpBackups on a primary: the backups that could take over without a long state transfer
+ * @param caughtUpBackups on a primary: the backups that could take over without a long state transfer or execution
  * @param unloadedBackups on a primary: the backups that vote without the state, for which they have no memory
  * @param copyBytes the room that another node needs for a new replica
  * @param loading true while the replica loads its state or recovers

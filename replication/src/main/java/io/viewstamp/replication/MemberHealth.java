@@ -49,7 +49,8 @@ final class MemberHealth {
     long findSuccessorView(Metadata metadata, int failedViewCount, Predicate<String> acceptable) {
         Configuration configuration = metadata.configuration;
         String primary = configuration.getPrimary(metadata.view);
-        Predicate<String> preferred = acceptable.and(member -> !member.equals(primary) && !host.isImpaired(member));
+        Predicate<String> preferred = acceptable.and(
+                member -> !member.equals(primary) && !host.isImpaired(member) && !host.hasLongApplyLag(member));
         boolean skipsImpaired = (metadata.view == metadata.lastNormalView || failedViewCount == 0)
                 && configuration.members().stream().anyMatch(preferred);
         return findNextView(configuration, metadata.view, skipsImpaired ? preferred : acceptable);

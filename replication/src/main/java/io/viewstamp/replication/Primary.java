@@ -359,6 +359,13 @@ final class Primary implements Role {
                 .toList();
     }
 
+    /** Returns the backups that could serve at once. */
+    List<String> listSuccessors() {
+        return getCaughtUpBackups().stream()
+                .filter(node -> !context.host.hasLongApplyLag(node))
+                .toList();
+    }
+
     boolean transferTo(String node) {
         if (!getCaughtUpBackups().contains(node)) {
             return false;

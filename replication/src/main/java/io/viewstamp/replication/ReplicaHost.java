@@ -27,6 +27,11 @@ public interface ReplicaHost {
     /** Returns true if {@code node}, which may be this one, is loading or slow. It is a hint for choosing a primary. */
     boolean isImpaired(String node);
 
+    /** Returns true if {@code node}, which may be this one, would first have to execute a long backlog as the primary. */
+    default boolean hasLongApplyLag(String node) {
+        return false;
+    }
+
     /** Returns true if {@code primary} responds but is sick, and another member would serve better. */
     default boolean shouldReplacePrimary(String primary) {
         return false;

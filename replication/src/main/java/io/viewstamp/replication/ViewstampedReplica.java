@@ -499,7 +499,7 @@ public final class ViewstampedReplica implements Replica {
                 state.getCommitNumber(),
                 metadata.mode == Mode.RECOVERING && metadata.stateLost,
                 metadata.declaredLost,
-                primary == null ? List.of() : primary.getCaughtUpBackups());
+                primary == null ? List.of() : primary.listSuccessors());
     }
 
     @Override

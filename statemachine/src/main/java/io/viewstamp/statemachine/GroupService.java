@@ -11,6 +11,7 @@ import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
+import io.viewstamp.statemachine.cost.LaggingBackups;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -63,8 +64,7 @@ public interface GroupService {
     /** Returns how long ago {@link #apply} received the oldest unfinished command, or 0 if there is none. */
     long getApplyLagNanos();
 
-    /** On the primary, long writes are refused while a backup reports repeatedly that it lags. */
-    void recordBackupLag(String backup, boolean isLagging);
+    LaggingBackups getLaggingBackups();
 
     /** Replaces {@link #apply} while a state is being loaded. Must be repeated until it returns true. */
     boolean applyStep(long opNumber, byte[] command);

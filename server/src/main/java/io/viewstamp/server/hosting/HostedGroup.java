@@ -934,6 +934,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public boolean hasLongApplyLag(String node) {
+        return requests.hasLongApplyLag(node);
+    }
+
+    @Override
     public boolean shouldReplacePrimary(String primary) {
         return peers.shouldReplacePrimary(context.nodeName(), primary, getMembers());
     }

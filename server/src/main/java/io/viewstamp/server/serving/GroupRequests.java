@@ -117,7 +117,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
         this.limit = servingLoop.getRequestLimit().createGroupShare();
         this.forwarder = new RequestForwarder(loop, channel, replica);
         this.reports = new BackupReports(loop::getNanoTime, renewalBacklog);
-        this.applyLag = new ApplyLagReporter(replica, channel);
+        this.applyLag = new ApplyLagReporter(replica, channel, loop::getNanoTime);
         this.sharedReads = new SharedReads(replica, servingLoop, channel, this);
     }
 
@@ -214,7 +214,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
                                 message.getListProgress().getHasMore()));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog(message.getHasLoopDelay());
             case ADMITTED_READ_COUNT -> rateLimits.chargePeerReads(message.getAdmittedReadCount());
-            case IS_APPLY_LAGGING -> applyLag.onReport(sender, message.getIsApplyLagging());
+            case APPLY_LAG -> applyLag.onReport(sender, message.getApplyLag());
             case GET_BACKUP_STATE -> sharedReads.onStateRequested(sender);
             case BACKUP_STATE -> sharedReads.onBackupState(sender, message.getBackupState());
             case RESERVATION_REQUEST, RESERVATION_RESPONSE, UNLOADED_NOTICE, LINK_PROBE, LINK_ROUND, BODY_NOT_SET -> {}
@@ -535,6 +535,11 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
 
     private void sendToReachablePeers(ServingMessage.Builder message) {
         replica.listReachablePeers().forEach(node -> channel.sendMessage(node, message));
+    }
+
+    /** See {@link io.viewstamp.replication.ReplicaHost#hasLongApplyLag}. */
+    public boolean hasLongApplyLag(String member) {
+        return applyLag.hasLongLag(member);
     }
 
     public void releaseForwardedBuffers() {

@@ -186,9 +186,9 @@ public final class WriteAdmission {
         admittedCopyBytes = cost.getCopiedBytes() + unappliedLargeCopyBytes;
         admittedRecordCount = cost.getRecordCount();
         WritePriority priority = isExempt ? WritePriority.RELEASE : handler.getPriority(command, estimator);
-        if (!isExempt && !WriteBacklog.isShortWrite(admittedRecordCount)) {
+        if (!isExempt) {
             // If this write waited, those of all other clients would wait behind it.
-            laggingBackups.checkEmpty(context.getNanoTime());
+            laggingBackups.checkWrite(admittedRecordCount, context.getNanoTime());
         }
         if (!hasCapacity(priority)) {
             if (write.getWaitsOnlyAsRelease()
@@ -255,6 +255,7 @@ public final class WriteAdmission {
     /** The last admitted write has got {@code opNumber}. */
     public void onAppended(long opNumber) {
         backlog.addWrite(opNumber, admittedBytes, admittedCopyBytes, admittedRecordCount);
+        laggingBackups.chargeWrite(admittedRecordCount);
         largePutOpNumber = storesLargeValue ? opNumber : largePutOpNumber;
     }
 

@@ -24,7 +24,7 @@ public final class WriteBacklog {
     private long copiedBytes;
     private long totalRecordCount;
 
-    public static boolean isShortWrite(long recordCount) {
+    static boolean isShortWrite(long recordCount) {
         return recordCount <= MAX_SHORT_WRITE_RECORD_COUNT;
     }
 

@@ -173,8 +173,8 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
-    public void recordBackupLag(String backup, boolean isLagging) {
-        laggingBackups.recordReport(backup, isLagging, context.getNanoTime());
+    public LaggingBackups getLaggingBackups() {
+        return laggingBackups;
     }
 
     @Override

@@ -3,15 +3,21 @@ package io.viewstamp.simulator.failures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Operation;
+import io.viewstamp.client.Transaction;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Transactions that compare a range, while the backups' loops have other work and execute them more slowly. */
 class BackupLagTest extends ScriptedFailureTest {
@@ -78,6 +84,45 @@ class BackupLagTest extends ScriptedFailureTest {
             cluster.runForMillis(400);
             assertThat(put).isCompleted();
         }
+    }
+
+    /** Returns once {@code backup} has begun to execute the comparisons that it missed in a pause. */
+    private void buildBacklog(String backup) {
+        backups.forEach(node -> cluster.getNode(node).setIterationMicros(200));
+        cluster.run(primary, Requests.setBalancer(true));
+        var _ = startComparisons();
+        cluster.getNode(backup).pause(20_000);
+        cluster.runForMillis(22_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void nextPrimaryIsNoBackupWithALongBacklog(int backupIndex, boolean isStoppedGracefully) {
+        buildBacklog(backups.get(backupIndex));
+        cluster.runForMillis(6_000);
+        isLoadStopped = true;
+
+        if (isStoppedGracefully) {
+            cluster.getNode(primary).requestStop();
+            cluster.runForMillis(500);
+        } else {
+            cluster.getNode(primary).kill();
+        }
+        CompletableFuture<?> put = client.namespace.putAsync("probe", "value");
+        cluster.runForMillis(2_000);
+
+        assertThat(put).isCompleted();
+    }
+
+    @Test
+    void deletionPassesWhileABackupExecutesALongBacklog() {
+        buildBacklog(backups.getFirst());
+
+        CompletableFuture<?> deletion =
+                client.namespace.commitAsync(Transaction.of(Operation.delete(KeyRange.prefix("key/1"))));
+        cluster.runForMillis(2_000);
+
+        assertThat(deletion).isCompleted();
     }
 
     @Test
