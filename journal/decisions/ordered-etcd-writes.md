@@ -46,6 +46,7 @@ My first version put the keys of a transaction's puts into the same index as its
 
 The benchmark of tenants then failed with `no leader`: 256 concurrent transactions put the same 128 keys, and each requested a ticket at once. By reading, their polls against each other's tickets saturate the primary.
 A connection's conflicting writes now request tickets for 128 keys at a time (`TicketLimit`), and the others wait in their node. That load has 80 and 78 transactions a second on four busy cores, against 330 and 303 without any order, and no call fails. The rates below precede that limit, which their loads do not reach.
+A limit for each connection [was not enough](../bugs/etcd-conflicting-writes-fail.md), and the connections of an event loop now share it.
 
 ## Cost
 

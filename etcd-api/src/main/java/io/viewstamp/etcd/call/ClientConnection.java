@@ -43,7 +43,6 @@ public final class ClientConnection extends ChannelDuplexHandler {
     public final long clientId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
     public final OpenReleases openReleases = new OpenReleases();
-    public final TicketLimit ticketLimit = new TicketLimit();
 
     /** The estimated size of the watches of all its streams. */
     public long watchBytes;

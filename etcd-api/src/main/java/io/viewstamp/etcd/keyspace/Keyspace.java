@@ -34,6 +34,8 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,11 +63,21 @@ public final class Keyspace {
     /** Shared with the views of {@link #withDeadline}. */
     private final AtomicInteger knownFeatureLevel;
 
+    /** Shared likewise. */
+    private final Map<WriteClass, TicketLimit> ticketLimits;
+
     private @Nullable IsolationDetector isolationDetector;
     private @Nullable AvailabilityProbe availabilityProbe;
 
     public Keyspace(EventLoop loop, Admin admin, Namespace namespace, ClusterStatus status, String nodeName) {
-        this(loop, admin, namespace, status.getClusterId(), computeMemberId(nodeName), new AtomicInteger());
+        this(
+                loop,
+                admin,
+                namespace,
+                status.getClusterId(),
+                computeMemberId(nodeName),
+                new AtomicInteger(),
+                new EnumMap<>(WriteClass.class));
     }
 
     private Keyspace(
@@ -74,13 +86,15 @@ public final class Keyspace {
             Namespace namespace,
             long clusterId,
             long memberId,
-            AtomicInteger knownFeatureLevel) {
+            AtomicInteger knownFeatureLevel,
+            Map<WriteClass, TicketLimit> ticketLimits) {
         this.loop = loop;
         this.admin = admin;
         this.namespace = namespace;
         this.clusterId = clusterId;
         this.memberId = memberId;
         this.knownFeatureLevel = knownFeatureLevel;
+        this.ticketLimits = ticketLimits;
     }
 
     /** Returns a positive number, because some clients parse member ids as signed. */
@@ -124,6 +138,11 @@ public final class Keyspace {
         return availabilityProbe;
     }
 
+    /** Each write class has its own limit, so that the writes which a primary delays hold up no other class. */
+    public TicketLimit getTicketLimit(Command command) {
+        return ticketLimits.computeIfAbsent(WriteClass.classifyCommand(command), _ -> new TicketLimit(this::schedule));
+    }
+
     /** Returns a view that stops retrying at {@code deadline}, if that is nearer than {@link #TIMEOUT}. */
     public Keyspace withDeadline(@Nullable Deadline deadline) {
         long remainingNanos = deadline == null ? Long.MAX_VALUE : deadline.timeRemaining(TimeUnit.NANOSECONDS);
@@ -135,7 +154,8 @@ public final class Keyspace {
                         namespace.withTimeout(Duration.ofNanos(Math.max(1, remainingNanos))),
                         clusterId,
                         memberId,
-                        knownFeatureLevel);
+                        knownFeatureLevel,
+                        ticketLimits);
     }
 
     /**
@@ -185,10 +205,12 @@ public final class Keyspace {
         if (knownFeatureLevel.get() >= sufficientLevel) {
             return CompletableFuture.completedFuture(knownFeatureLevel.get());
         }
-        return fetchInfo().thenApply(info -> {
-            knownFeatureLevel.set(info.getFeatureLevel());
-            return info.getFeatureLevel();
-        });
+        return fetchInfo().thenApply(NamespaceInfo::getFeatureLevel);
+    }
+
+    /** Returns true if an earlier response has shown that the primary grants tickets. */
+    public boolean isKnownToGrantTickets() {
+        return knownFeatureLevel.get() >= FeatureLevel.RELEASE_TICKETS;
     }
 
     /** Lets the calls that wait for the unused {@code ticket} proceed. If this request fails, the ticket expires. */
@@ -226,11 +248,22 @@ public final class Keyspace {
             plainCommand.getTxnBuilder().clearAdoptsKeys();
             return executeOnce(plainCommand.build(), adoptingFields);
         }
+        Request fields = extraFields.build();
+        if (fields.getReleaseTicket() == 0) {
+            return submitCommand(command, fields);
+        }
+        knownFeatureLevel.accumulateAndGet(FeatureLevel.RELEASE_TICKETS, Math::max);
+        long startNanos = System.nanoTime();
+        return submitCommand(command, fields)
+                .whenComplete((_, _) ->
+                        getTicketLimit(command).recordLatency(Duration.ofNanos(System.nanoTime() - startNanos)));
+    }
+
+    private CompletableFuture<CommandResult> submitCommand(Command command, Request fields) {
         WriteClass writeClass = WriteClass.classifyCommand(command);
         RawNamespace raw = namespace.getRaw();
-        Request fields = extraFields.build();
         if (!writeClass.isRelease) {
-            return raw.execute(command, writeClass.pipelineIndex, fields);
+            return raw.execute(command, writeClass.getPipelineIndex(fields.getReleaseTicket() != 0), fields);
         }
         // Only the primary knows whether a deletion frees anything. If not, it must not delay those that do.
         Request.Builder releaseFields = fields.toBuilder();
@@ -287,7 +320,10 @@ public final class Keyspace {
     /** A linearizable read of the revision and the counters. No read rate limits it, so it does not queue behind ranges. */
     public CompletableFuture<NamespaceInfo> fetchInfo() {
         return read(Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance()))
-                .thenApply(Response::getGetNamespaceInfo);
+                .thenApply(response -> {
+                    knownFeatureLevel.set(response.getGetNamespaceInfo().getFeatureLevel());
+                    return response.getGetNamespaceInfo();
+                });
     }
 
     public ScheduledFuture<?> schedule(Runnable task, Duration delay) {

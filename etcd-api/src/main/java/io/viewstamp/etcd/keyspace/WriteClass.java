@@ -49,6 +49,11 @@ enum WriteClass {
         this.isRelease = isRelease;
     }
 
+    /** A ticket would expire behind the backlog of a rate limit, so the writes that have one use a second pipeline. */
+    int getPipelineIndex(boolean hasTicket) {
+        return hasTicket && this != LEASE ? pipelineIndex + values().length : pipelineIndex;
+    }
+
     static WriteClass classifyCommand(Command command) {
         WriteClass writeClass = switch (command.getBodyCase()) {
             case PUT -> classifyPut(command.getPut(), false);

@@ -7,6 +7,7 @@ import io.viewstamp.etcd.call.ConfirmedRevisions;
 import io.viewstamp.etcd.call.EtcdCall;
 import io.viewstamp.etcd.keyspace.Futures;
 import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.etcd.keyspace.TicketLimit;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
@@ -29,6 +30,7 @@ public final class OrderedWrite {
     private final Context callContext;
     private final Command command;
     private final ConfirmedRevisions confirmedRevisions;
+    private final TicketLimit ticketLimit;
 
     /** Those of its puts and of its deletions of single keys. */
     private final List<ByteString> keys = new ArrayList<>(1);
@@ -41,6 +43,7 @@ public final class OrderedWrite {
         this.callContext = callContext;
         this.command = command;
         confirmedRevisions = call.getConnection().getConfirmedRevisions(keyspace.getName());
+        ticketLimit = keyspace.getTicketLimit(command);
         TxnOperations.listPuts(command).forEach(put -> keys.add(put.getKey()));
         for (var deletion : TxnOperations.listDeletions(command)) {
             if (deletion.getRangeEnd().isEmpty()) {
@@ -58,7 +61,7 @@ public final class OrderedWrite {
     /** {@code extraFields} apply only to the attempt without a ticket, which they may make fail with FENCED. */
     public CompletableFuture<CommandResult> executeCommand(Request.Builder extraFields) {
         if (deletesRange) {
-            return executeWithTicket();
+            return keys.isEmpty() ? executeWithTicket() : executeAfterConflict();
         }
         if (call.isCancelled()) {
             return CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException());
@@ -84,16 +87,24 @@ public final class OrderedWrite {
     }
 
     private CompletableFuture<CommandResult> executeSince(long revision, Request.Builder extraFields) {
+        if (keyspace.isKnownToGrantTickets() && ticketLimit.containsAnyKey(keys)) {
+            // The attempt would almost always be refused, after it had used the pipeline and the log.
+            return executeAfterConflict();
+        }
         return Futures.recoverFrom(
-                attemptCommand(extraFields.setConfirmedRevision(revision)).thenApply(this::recordResult),
+                ticketLimit
+                        .trackAttempt(keys, attemptCommand(extraFields.setConfirmedRevision(revision)))
+                        .thenApply(this::recordResult),
                 FailureCode.FENCED,
-                () -> call.getConnection().ticketLimit.runWrite(keys.size(), this::executeAfterConflict));
+                this::executeAfterConflict);
     }
 
     private CompletableFuture<CommandResult> executeAfterConflict() {
-        return call.isCancelled()
-                ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
-                : executeWithTicket().thenApply(this::confirmRevision);
+        return ticketLimit.runWrite(
+                keys,
+                () -> call.isCancelled()
+                        ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
+                        : executeWithTicket().thenApply(this::confirmRevision));
     }
 
     public CompletableFuture<CommandResult> executeWithTicket() {

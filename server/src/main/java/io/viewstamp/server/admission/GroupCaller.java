@@ -1,5 +1,6 @@
 package io.viewstamp.server.admission;
 
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.Caller;
@@ -153,6 +154,9 @@ public final class GroupCaller implements Caller {
         OpenRequest request = openRequests.get(response.getId());
         if (request == null) {
             return;
+        }
+        if (request.chargingThrottle != null && response.getFailureCode() == FailureCode.FENCED) {
+            request.chargingThrottle.addRetryCredit();
         }
         boolean first = request.weight > 0;
         if (response.getFailureCode() != null || !GroupService.opensStream(request.request)) {

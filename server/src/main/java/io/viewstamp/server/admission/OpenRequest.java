@@ -22,6 +22,10 @@ public final class OpenRequest extends QueuedRequest {
     /** See {@link InFlightLimit}. */
     int limitGeneration;
 
+    /** Set if the request has taken a token, and its client repeats it with a release ticket after FENCED. */
+    @Nullable
+    RequestThrottle chargingThrottle;
+
     public boolean open = true;
 
     OpenRequest(ClientRequest request, GroupCaller caller, int weight, long arrivalNanos) {

@@ -34,6 +34,9 @@ public final class RequestThrottle {
 
     static final int RESERVE_TOKEN_COUNT = 32;
 
+    /** Bounds the burst that the credits of cancelled calls allow. */
+    private static final int MAX_RETRY_CREDIT_COUNT = 256;
+
     /** The key of the reserve's turns, whose backlog is empty. */
     private static final Object RESERVE = new Object();
 
@@ -47,6 +50,9 @@ public final class RequestThrottle {
     private final SequencedMap<Object, ArrayDeque<WaitingRequest>> backlogsByClient = new LinkedHashMap<>();
 
     private int reserveTokenCount = RESERVE_TOKEN_COUNT;
+
+    /** The tokens of etcd writes that were refused as FENCED. Each admits one write with a release ticket. */
+    private int retryCreditCount;
 
     /** 0 without a limit. */
     private long requestsPerSecond;
@@ -106,6 +112,16 @@ public final class RequestThrottle {
         return false;
     }
 
+    void addRetryCredit() {
+        retryCreditCount = Math.min(MAX_RETRY_CREDIT_COUNT, retryCreditCount + 1);
+    }
+
+    private boolean hasRetryCredit(WaitingRequest waiting) {
+        return retryCreditCount > 0
+                && waiting.needsToken()
+                && waiting.open().request.releaseTicket() != 0;
+    }
+
     /** Takes the tokens for requests that another member has admitted. */
     public void chargeDebt(long requestCount) {
         long maxFullNanos = Math.max(fullNanos, clock.getAsLong() + MAX_DEBT_NANOS);
@@ -159,7 +175,7 @@ public final class RequestThrottle {
     private boolean runTurn(ArrayDeque<WaitingRequest> backlog) {
         do {
             admitRequest(backlog.remove());
-        } while (!backlog.isEmpty() && !backlog.getFirst().needsToken());
+        } while (!backlog.isEmpty() && (!backlog.getFirst().needsToken() || hasRetryCredit(backlog.getFirst())));
         return !backlog.isEmpty();
     }
 
@@ -168,7 +184,12 @@ public final class RequestThrottle {
         if (!request.open) {
             return;
         }
-        if (waiting.needsToken()) {
+        if (hasRetryCredit(waiting)) {
+            retryCreditCount--;
+        } else if (waiting.needsToken()) {
+            if (request.request.confirmedRevision() != 0 || request.request.releaseTicket() != 0) {
+                request.chargingThrottle = this;
+            }
             takeTokens(1);
             admittedCount++;
         }

@@ -7,14 +7,17 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.client.WatchEvent;
 import io.viewstamp.client.WatchListener;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.NamespaceConfiguration;
 import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.ReleaseTickets;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.TxnOperation;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +61,47 @@ class NamespaceLimitsTest extends ScriptedFailureTest {
         assertThat((heavyLoad.getSuccessCount() + lightLoad.getSuccessCount()) / DURATION_SECONDS)
                 .isBetween(RATE * 9 / 10, RATE * 11 / 10);
         assertThat(lightLoad.getSuccessCount() / DURATION_SECONDS).isGreaterThan(RATE / 3);
+    }
+
+    @Test
+    void refusedEtcdWriteAndItsRetryWithATicketCountOnce() {
+        startCluster();
+        configure(NamespaceConfiguration.newBuilder().setWritesPerSecond(RATE));
+        RawNamespace raw = client.namespace.getRaw();
+        AtomicInteger writeCount = new AtomicInteger();
+        Command.Builder put = Command.newBuilder();
+        put.getPutBuilder().setKey(ByteString.copyFromUtf8("key"));
+        Request staleFields = Request.newBuilder()
+                .setReleaseBarrier(ReleaseTickets.INITIAL_BARRIER)
+                .setConfirmedRevision(1)
+                .build();
+
+        ClosedLoop load = new ClosedLoop(
+                32,
+                () -> raw.execute(put.build(), 0, staleFields)
+                        .exceptionallyCompose(_ -> putWithTicket(raw, writeCount.incrementAndGet())));
+        cluster.runForMillis(DURATION_SECONDS * 1000L);
+
+        assertThat(load.getSuccessCount() / DURATION_SECONDS).isBetween(RATE * 9 / 10, RATE * 11 / 10);
+        assertThat(writeCount).hasValueGreaterThan(RATE * DURATION_SECONDS * 9 / 10);
+    }
+
+    /** Each {@code requestId} has its own key, so that no ticket waits for another. */
+    private static CompletableFuture<CommandResult> putWithTicket(RawNamespace raw, int requestId) {
+        Request.Builder request = Request.newBuilder();
+        request.getAcquireTicketBuilder()
+                .setRequestId(requestId)
+                .setLifetimeMillis(ReleaseTickets.MAX_LIFETIME_MILLIS)
+                .getCommandBuilder()
+                .getPutBuilder()
+                .setKey(ByteString.copyFromUtf8("key" + requestId));
+        return raw.call(request.build())
+                .thenCompose(response -> raw.execute(
+                        request.getAcquireTicket().getCommand(),
+                        1,
+                        Request.newBuilder()
+                                .setReleaseTicket(response.getAcquireTicket())
+                                .build()));
     }
 
     @Test
