@@ -11,7 +11,6 @@ import io.viewstamp.protocol.ShardStatistics;
 import io.viewstamp.protocol.UncommittedChanges;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
-import io.viewstamp.statemachine.cost.LaggingBackups;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;

@@ -825,6 +825,11 @@ final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, Cap
     }
 
     @Override
+    public long getLoadingNanos() {
+        return state.getLoadingNanos();
+    }
+
+    @Override
     public void onStateChanged() {
         onStatusChanged();
         loop.runInNextIteration(owner::startNextLoader);

@@ -62,6 +62,11 @@ public final class HostedState {
         return Objects.requireNonNull(service);
     }
 
+    /** Returns how long the state has been loading, or 0 if it is loaded. */
+    public long getLoadingNanos() {
+        return loader == null ? 0 : loader.getAgeNanos();
+    }
+
     public @Nullable GroupService findService() {
         return loader == null ? service : loader.getPartialService();
     }

@@ -3,7 +3,7 @@ package io.viewstamp.server.serving;
 import io.viewstamp.server.transport.ApplyLag;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
-import io.viewstamp.statemachine.cost.LaggingBackups;
+import io.viewstamp.statemachine.LaggingBackups;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -32,13 +32,22 @@ final class ApplyLagReporter {
         this.nanoClock = nanoClock;
     }
 
-    void sendReport(GroupService service) {
-        long lagMillis = TimeUnit.NANOSECONDS.toMillis(service.getApplyLagNanos());
+    void sendReport() {
+        GroupService service = replica.findService();
+        long recordCount = service == null ? 0 : service.getProcessedRecordCount();
+        long loadingNanos = replica.getLoadingNanos();
+        // A loader that waits for its turn or for memory must not stop the group's long writes.
+        if (service == null || (loadingNanos > 0 && recordCount <= reportedRecordCount)) {
+            wasLagging = false;
+            reportedRecordCount = recordCount;
+            return;
+        }
+        long lagMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(loadingNanos, service.getApplyLagNanos()));
         boolean isLagging = lagMillis >= MIN_REPORTED_LAG_MILLIS && !replica.isServing();
         if (isLagging || wasLagging) {
             ApplyLag report = ApplyLag.newBuilder()
                     .setLagMillis(isLagging ? lagMillis : 0)
-                    .setProcessedRecordCount(Math.max(0, service.getProcessedRecordCount() - reportedRecordCount))
+                    .setProcessedRecordCount(Math.max(0, recordCount - reportedRecordCount))
                     .build();
             recordLag(channel.getNodeName(), report);
             for (String member : replica.listReachablePeers()) {
@@ -46,7 +55,7 @@ final class ApplyLagReporter {
             }
         }
         wasLagging = isLagging;
-        reportedRecordCount = service.getProcessedRecordCount();
+        reportedRecordCount = recordCount;
     }
 
     void onReport(String backup, ApplyLag report) {

@@ -480,7 +480,7 @@ public final class GroupRequests implements CallerListener, RequestQueue.Dispatc
             refusedWrites.clear();
         }
         tickRateLimits();
-        replica.callLoadedService(applyLag::sendReport);
+        applyLag.sendReport();
         if (forwarder.checkTimeout()) {
             replica.probePrimary();
         }

@@ -52,6 +52,9 @@ public interface ServingReplica {
     /** Runs {@code action} unless the replica is stopped or its state is still being loaded. */
     void callLoadedService(Consumer<GroupService> action);
 
+    /** Returns how long the state has been loading, or 0 if it is loaded. */
+    long getLoadingNanos();
+
     /** Makes a backup check that its primary still responds. */
     void probePrimary();
 

@@ -12,6 +12,7 @@ import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.HistoryPins;
+import io.viewstamp.statemachine.LaggingBackups;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.WritePriority;
@@ -20,7 +21,6 @@ import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.commands.CommandHandler;
 import io.viewstamp.statemachine.commands.CommandHandlers;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
-import io.viewstamp.statemachine.cost.LaggingBackups;
 import io.viewstamp.statemachine.cost.ResultEstimator;
 import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.cost.WriteCost;
@@ -186,7 +186,7 @@ public final class WriteAdmission {
         admittedCopyBytes = cost.getCopiedBytes() + unappliedLargeCopyBytes;
         admittedRecordCount = cost.getRecordCount();
         WritePriority priority = isExempt ? WritePriority.RELEASE : handler.getPriority(command, estimator);
-        if (!isExempt) {
+        if (!isExempt && !WriteBacklog.isShortWrite(admittedRecordCount)) {
             // If this write waited, those of all other clients would wait behind it.
             laggingBackups.checkWrite(admittedRecordCount, context.getNanoTime());
         }
@@ -255,7 +255,9 @@ public final class WriteAdmission {
     /** The last admitted write has got {@code opNumber}. */
     public void onAppended(long opNumber) {
         backlog.addWrite(opNumber, admittedBytes, admittedCopyBytes, admittedRecordCount);
-        laggingBackups.chargeWrite(admittedRecordCount);
+        if (!WriteBacklog.isShortWrite(admittedRecordCount)) {
+            laggingBackups.chargeWrite(admittedRecordCount);
+        }
         largePutOpNumber = storesLargeValue ? opNumber : largePutOpNumber;
     }
 

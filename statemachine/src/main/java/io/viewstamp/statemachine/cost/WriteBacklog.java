@@ -13,7 +13,7 @@ public final class WriteBacklog {
     private static final long MAX_SMALL_WRITE_BYTES = 16 * 1024;
     private static final long MAX_RECORD_COUNT = 1 << 20;
 
-    /** A write that processes at most this many records is exempt from {@link #MAX_RECORD_COUNT} and {@link LaggingBackups}. */
+    /** A write that processes at most this many records is exempt from {@link #MAX_RECORD_COUNT} and from the pace of lagging backups. */
     private static final long MAX_SHORT_WRITE_RECORD_COUNT = 256;
 
     private record UnappliedWrite(long opNumber, long bytes, long copiedBytes, long recordCount) {}
@@ -24,7 +24,7 @@ public final class WriteBacklog {
     private long copiedBytes;
     private long totalRecordCount;
 
-    static boolean isShortWrite(long recordCount) {
+    public static boolean isShortWrite(long recordCount) {
         return recordCount <= MAX_SHORT_WRITE_RECORD_COUNT;
     }
 

@@ -8,6 +8,7 @@ import io.viewstamp.client.Operation;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
@@ -123,6 +124,24 @@ class BackupLagTest extends ScriptedFailureTest {
         cluster.runForMillis(2_000);
 
         assertThat(deletion).isCompleted();
+    }
+
+    @Test
+    void slowerBackupFinishesLoadingAfterARestart() {
+        String backup = backups.getFirst();
+        cluster.run(primary, Requests.setBalancer(true));
+        cluster.getNode(backups.getLast()).setIterationMicros(200);
+        var _ = startComparisons();
+        cluster.runForMillis(1_000);
+
+        cluster.getNode(backup).kill();
+        cluster.getNode(backup).start();
+        cluster.getNode(backup).setIterationMicros(600);
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
+                .extracting(MemberStatus::getLoading)
+                .containsOnly(false);
     }
 
     @Test

@@ -1,6 +1,5 @@
-package io.viewstamp.statemachine.cost;
+package io.viewstamp.statemachine;
 
-import io.viewstamp.statemachine.RequestException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -34,9 +33,6 @@ public final class LaggingBackups {
 
     /** Throws an OVERLOADED {@link RequestException} if a write of {@code recordCount} records is too much for a backup. */
     public void checkWrite(long recordCount, long nowNanos) {
-        if (WriteBacklog.isShortWrite(recordCount)) {
-            return;
-        }
         removeSilentBackups(nowNanos);
         backupsByName.forEach((name, backup) -> {
             if (backup.allowedRecordCount < recordCount) {
@@ -47,9 +43,7 @@ public final class LaggingBackups {
     }
 
     public void chargeWrite(long recordCount) {
-        if (!WriteBacklog.isShortWrite(recordCount)) {
-            backupsByName.values().forEach(backup -> backup.allowedRecordCount -= recordCount);
-        }
+        backupsByName.values().forEach(backup -> backup.allowedRecordCount -= recordCount);
     }
 
     private void removeSilentBackups(long nowNanos) {
