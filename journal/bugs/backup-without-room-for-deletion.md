@@ -37,3 +37,12 @@ So the backup may drop its checkpoint and log and keep voting, as long as it kee
 **Cost.** Writes wait for one checkpoint and its download. If the source is lost for good meanwhile, a forced recovery finds no old state on the backup.
 
 **Limit.** The backup's disk must hold the current checkpoint in place of its own. A disk that cannot store the state at all cannot be part of a quorum.
+
+## Found after the fix
+
+An independent tester (a model) found two more cases on node processes, with a backup that had about 100 MiB free.
+
+- **The download took the disk's last 8 MiB,** so deletions failed in other namespaces too. The backup now discards its copy only if the new one leaves that reserve.
+  `FullDiskQuorumTest.downloadInPlaceOfACheckpointLeavesTheReserveOfTheOtherGroups` shows it.
+- **Open, without a test.** If the primary still has the missing log, the backup first fetches it until its window closes. The WAL then holds the space in which the checkpoint would have fitted, in 2 of 3 runs.
+  The backup should compare the size of that log with its free space before it fetches any.

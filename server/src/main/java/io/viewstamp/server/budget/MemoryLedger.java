@@ -309,6 +309,12 @@ public final class MemoryLedger {
         return window;
     }
 
+    /** Returns true if the disk still has room for deletions after its files have grown by {@code addedBytes}. */
+    public synchronized boolean keepsDiskReserve(long addedBytes) {
+        return disk.getReceiveWindow(segmentBytes, diskReservations.getUnmeasuredBytes() + addedBytes)
+                != ReceiveWindow.CLOSED;
+    }
+
     /** Returns true if the window has not been open for a while, because checkpoints lack disk space or are too slow. */
     public boolean cannotFreeLog() {
         return narrowedNanos >= MAX_STALL_NANOS;

@@ -260,6 +260,11 @@ public final class GroupMemory {
         return bytes <= ledger.getSpareBytes() / 2;
     }
 
+    /** See {@link MemoryLedger#keepsDiskReserve}. */
+    public boolean keepsDiskReserve(long addedBytes) {
+        return ledger.keepsDiskReserve(addedBytes);
+    }
+
     public HeapReservation createReservation() {
         return ledger.createReservation(account);
     }

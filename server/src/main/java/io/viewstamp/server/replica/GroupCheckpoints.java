@@ -358,7 +358,12 @@ public final class GroupCheckpoints implements Checkpoints {
     /** The storage queues the deletion of the file before the first chunk is requested. The WAL frees the log only later. */
     @Override
     public boolean canReceiveAfterDiscard(long sizeBytes) {
-        return !writing && !isDiscardingDownload() && disk.canReserve(sizeBytes - getCheckpointBytes(), false);
+        long addedBytes = sizeBytes - getCheckpointBytes();
+        // No file becomes obsolete after this download, so its growth must leave the other groups their reserve.
+        return !writing
+                && !isDiscardingDownload()
+                && disk.canReserve(addedBytes, false)
+                && (addedBytes <= 0 || memory.keepsDiskReserve(addedBytes));
     }
 
     private boolean isDiscardingDownload() {

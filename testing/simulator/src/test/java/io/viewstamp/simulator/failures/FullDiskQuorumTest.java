@@ -115,6 +115,23 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
         assertThat(client.getValue("large19")).isEqualTo("b".repeat(200_000));
     }
 
+    @Test
+    void downloadInPlaceOfACheckpointLeavesTheReserveOfTheOtherGroups() {
+        ScriptedNode backup = startClusterWithSmallDisk();
+        long usedBytes = backup.disk.getUsedBytes();
+        backup.pause(20_000);
+        IntStream.range(0, 9).forEach(index -> client.put("added" + index, "a".repeat(200_000)));
+        overwriteLargeKeys(120, "b");
+        cluster.runForMillis(30_000);
+
+        cluster.getNode(backups.getLast()).kill();
+        var _ = client.namespace.putAsync("key", "");
+        cluster.runForMillis(10_000);
+
+        long freeBytes = usedBytes + (2 << 20) - backup.disk.getUsedBytes();
+        assertThat(freeBytes).as("two WAL segments are free").isGreaterThanOrEqualTo(512 * 1024);
+    }
+
     /** The primary still has the entries that the backup lacks, but they exceed the backup's free space. */
     @Test
     void backupWithoutRoomForItsMissingEntriesCompletesAQuorum() {
