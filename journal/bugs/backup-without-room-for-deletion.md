@@ -44,5 +44,6 @@ An independent tester (a model) found two more cases on node processes, with a b
 
 - **The download took the disk's last 8 MiB,** so deletions failed in other namespaces too. The backup now discards its copy only if the new one leaves that reserve.
   `FullDiskQuorumTest.downloadInPlaceOfACheckpointLeavesTheReserveOfTheOtherGroups` shows it.
+  In the tester's script the other namespace serves again. The grown one still waits, since its checkpoint does not fit beside the reserve.
 - **Open, without a test.** If the primary still has the missing log, the backup first fetches it until its window closes. The WAL then holds the space in which the checkpoint would have fitted, in 2 of 3 runs.
   The backup should compare the size of that log with its free space before it fetches any.

@@ -73,7 +73,11 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
 
     /** Returns a backup whose disk fails any write beyond its capacity, which has no room for a second checkpoint. */
     private ScriptedNode startClusterWithSmallDisk() {
-        startCluster(createOptions(NamespaceOptions.DEFAULT, 1 << 20, 4 << 20, 16_384));
+        return startClusterWithSmallDisk(NamespaceOptions.DEFAULT);
+    }
+
+    private ScriptedNode startClusterWithSmallDisk(NamespaceOptions options) {
+        startCluster(createOptions(options, 1 << 20, 4 << 20, 16_384));
         overwriteLargeKeys(240, "a");
         cluster.runForMillis(5000);
         ScriptedNode backup = cluster.getNode(backups.getFirst());
@@ -115,12 +119,21 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
         assertThat(client.getValue("large19")).isEqualTo("b".repeat(200_000));
     }
 
-    @Test
-    void downloadInPlaceOfACheckpointLeavesTheReserveOfTheOtherGroups() {
-        ScriptedNode backup = startClusterWithSmallDisk();
-        long usedBytes = backup.disk.getUsedBytes();
+    /** The reserve is two WAL segments, which have 512 KiB here. */
+    @ParameterizedTest
+    @CsvSource({"250000, 0", "900000, 1"})
+    void downloadInPlaceOfACheckpointLeavesTheReserveOfTheOtherGroups(int remainingBytes, int expectedDiscardCount) {
+        NamespaceOptions withoutHistory = new NamespaceOptions(1, 1, 65_536, 64L << 20, 2 << 20);
+        ScriptedNode backup = startClusterWithSmallDisk(withoutHistory);
+        int checkpointBytes = backup.disk.listFiles().stream()
+                .filter(name -> name.startsWith("checkpoint-"))
+                .mapToInt(backup.disk::getSizeBytes)
+                .max()
+                .orElseThrow();
+        // The next checkpoint has 20 large values and the added keys.
+        int addedBytes = checkpointBytes + (2 << 20) - remainingBytes - 20 * 200_000;
         backup.pause(20_000);
-        IntStream.range(0, 9).forEach(index -> client.put("added" + index, "a".repeat(200_000)));
+        IntStream.range(0, 10).forEach(index -> client.put("added" + index, "a".repeat(addedBytes / 10)));
         overwriteLargeKeys(120, "b");
         cluster.runForMillis(30_000);
 
@@ -128,8 +141,7 @@ class FullDiskQuorumTest extends ScriptedFailureTest {
         var _ = client.namespace.putAsync("key", "");
         cluster.runForMillis(10_000);
 
-        long freeBytes = usedBytes + (2 << 20) - backup.disk.getUsedBytes();
-        assertThat(freeBytes).as("two WAL segments are free").isGreaterThanOrEqualTo(512 * 1024);
+        assertThat(backup.countEvents(ProtocolEvent.REDUNDANT_STATE_DISCARDED)).isEqualTo(expectedDiscardCount);
     }
 
     /** The primary still has the entries that the backup lacks, but they exceed the backup's free space. */
