@@ -385,6 +385,7 @@ The [known issues](../../docs/reference/known-issues.md) list those that are ope
 
 ## Memory, disks and overload
 
+- [Three open bugs beside the etcd write queue and the disk reserve](open-limits-of-late-fixes.md)
 - [A failover waited for the backlog of a whole load](backups-execute-late.md)
 - [A restarted node's pause of handshakes expired all live sessions](handshake-pause-expires-sessions.md)
 - [A few clients on slow links paused all optional moves](slow-clients-pause-moves.md)

@@ -19,7 +19,8 @@ Above 500 ms, view changes and handovers skip the backup, and it does not count 
 | Refuse all long writes while a backup lags (663def6d) | The first tester's scripts passed. A second tester paused a backup for 25 s: its backlog then blocked even a deletion of 300 keys for 13 to 15 s, and a failover to it took 16 to 24 s. |
 | Admit half of its progress, and skip it in view changes | The deletions took at most 393 ms, and a kill cost no grant. A handover at SIGTERM still chose that backup: 33 s. |
 | The same, and handovers skip it too | The handover cost no grant either, in three runs. A restarted backup with half a core still loaded for as long as the load lasted. |
-| **The same, and a backup also reports while it loads** | It loaded in 21 s under that load. |
+| The same, and a backup also reports while it loads | It loaded in 21 s under that load. A third tester's `namespace transfer-primary` to a lagging backup still cost 20 to 25 s and all grants. |
+| **The same, and every transfer waits for its target** | `requestedTransferWaitsForTheBacklogOfItsTarget` passes. |
 
 **Cost.** Long writes run at the speed of the slowest healthy member, and at half of it while one catches up. A node is not ready while a replica lags by over 500 ms, as during a deletion of a million keys. A backup of 0.4.0 reports nothing.
 

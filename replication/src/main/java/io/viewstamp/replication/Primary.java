@@ -367,7 +367,7 @@ final class Primary implements Role {
     }
 
     boolean transferTo(String node) {
-        if (!getCaughtUpBackups().contains(node)) {
+        if (!listSuccessors().contains(node)) {
             return false;
         }
         sendPrepares();

@@ -116,6 +116,18 @@ class BackupLagTest extends ScriptedFailureTest {
     }
 
     @Test
+    void requestedTransferWaitsForTheBacklogOfItsTarget() {
+        buildBacklog(backups.getFirst());
+
+        var _ = cluster.sendAdmin(primary, Requests.transferPrimary(ScriptedClient.NAMESPACE, backups.getFirst()));
+        cluster.runForMillis(1_000);
+        CompletableFuture<?> put = client.namespace.putAsync("probe", "value");
+        cluster.runForMillis(2_000);
+
+        assertThat(put).isCompleted();
+    }
+
+    @Test
     void deletionPassesWhileABackupExecutesALongBacklog() {
         buildBacklog(backups.getFirst());
 
